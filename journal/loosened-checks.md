@@ -79,4 +79,4 @@ A model that had not written them read the changes to existing tests from `e22d4
 7. The lanes `flood` and `soak` have four cores in place of three.
 8. Version 1 gets far fewer seeds, and one test of `chain` is no longer raced.
 
-Another reader found that the test of 12745 plants its lock file itself, so that nothing covers the node's writing of it. What is left of 7183 on older chains, and of 7260 at version 4, has no marked test.
+Another reader found that the test of 12745 plants its lock file itself, so that nothing covered the node's writing of it. A test of real processes now does. What is left of 7260 at version 4 has no marked test.

@@ -53,6 +53,12 @@ func TestAValidatorVotesThroughItsSignerAndReadsWithoutIt(t *testing.T) {
 		n.WaitStatus(p, "votes", isVoting)
 	}
 	saved := load.Stop()
+	n.Eventually("the node notes its signer's latest lock", func() error {
+		if locks, err := p.Dir.SignerLocks(); len(locks) == 0 || locks[len(locks)-1].Block().Height+10 < n.Status(p).Height {
+			return fmt.Errorf("it has %d: %v", len(locks), err)
+		}
+		return nil
+	})
 
 	// The node is put back, and the chain needs it. Its record is current, so it needs no floor and no operator.
 	n.Kill(p, n.Validators[1])

@@ -824,7 +824,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7182](a-store-with-only-its-blobs-did-not-start.md) | A store that had only its blobs left did not start | fixed |
 | [7183](empty-blocks-fill-the-disks-in-a-pause.md) | Empty blocks fill the disks in a long pause of expiry | partly fixed |
 | [7184](a-full-disk-without-a-tally-cannot-be-pruned.md) | A full disk that copies on write cannot be pruned without a tally | open |
-| [7185](a-skipped-repeat-counts-as-held-after-a-rebuild.md) | A skipped block that repeats a held one can count as damaged after a rebuild | open |
+| [7185](a-skipped-repeat-counts-as-held-after-a-rebuild.md) | A skipped block that repeats a held one can count as damaged after a rebuild | fixed |
 | [7143](equal-readers-that-came-at-once-evicted-each-other.md) | Equal readers that came at once evicted each other | fixed |
 | [7144](the-alert-of-the-quorum-fired-during-an-upgrade.md) | The alert of the quorum fired during an upgrade | fixed |
 | [7145](a-node-that-was-behind-closed-an-eventsource-for-good.md) | A node that was behind closed an EventSource for good | fixed |
@@ -1200,3 +1200,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13309](behind-nginx-an-abandoned-opening-fenced.md) | Behind a default nginx, an abandoned opening fenced | fixed |
 | [13310](a-gateways-limit-cost-the-archive-its-large-frames.md) | A gateway's limit cost the archive its large frames | fixed |
 | [13207](a-flood-that-is-dealt-ahead-leaves-a-share-eight-posts.md) | A flood that is dealt ahead leaves a share eight posts a block | fixed |
+| [13260](a-quick-swap-of-a-cold-disk-went-unnoticed.md) | A copy that took a cold disk's place within a second was not checked | fixed |
+| [13261](positions-that-every-node-had-lost-never-came-back.md) | Positions that every node had lost never came back | fixed |
+| [13262](a-retired-contact-made-a-keepers-search-last.md) | A retired contact made a keeper's search last | fixed |

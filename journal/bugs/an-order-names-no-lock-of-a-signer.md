@@ -3,7 +3,7 @@
 - **Bug:** 12745
 - **State:** fixed
 - **Found by:** a model that tested the fix of [bug 10301](resume-refused-the-last-receipt-after-a-power-cut.md)
-- **Tests:** `TestAnOrderNamesTheBlockThatASignerHasLocked`, `TestANodeNotesTheLocksOfItsSigner`
+- **Tests:** `TestAnOrderNamesTheBlockThatASignerHasLocked`, `TestANodeNotesTheLocksOfItsSigner`, `TestAValidatorVotesThroughItsSignerAndReadsWithoutIt`
 
 **How it showed.** `barge order` gives up a locked block without naming it, if the drafts' validators have remote signers. It still says that it gives up all blocks above the kept one.
 

@@ -34,9 +34,9 @@ func TestBlobsLeaveTheDiskAboutTwoHoursPastTheWindow(t *testing.T) {
 }
 
 // checkLevelsOff dates the first blocks a year ahead, each with blobs of some sizes. Empty blocks take room too, so a pause fills the disk although posts are refused.
-func checkLevelsOff(t *testing.T, bug testing.TB, misdated int, sizes ...int) {
+func checkLevelsOff(t *testing.T, bug testing.TB, version chain.Version, misdated int, sizes ...int) {
 	c := newHistory(1)
-	c.Network = chaintest.New(1, chaintest.Current, func(p *chain.Params) { p.Retention.Duration = testRetention })
+	c.Network = chaintest.New(1, func(p *chain.Params) { p.FirstVersion, p.Retention.Duration = version, testRetention })
 	s := c.open(t, vfs.NewMem(), Options{})
 	const year = 365 * 24 * time.Hour
 	for i, late := 1, year; i <= misdated; i, late = i+1, 0 {
@@ -57,12 +57,16 @@ func checkLevelsOff(t *testing.T, bug testing.TB, misdated int, sizes ...int) {
 
 // Promises D5 and D7.
 func TestStorageLevelsOffAfterEmptyBlocksFromTheFuture(t *testing.T) {
-	checkLevelsOff(t, t, 1)
-	checkLevelsOff(t, t, int(testRetention/time.Second))
+	checkLevelsOff(t, t, chain.CurrentVersion, 1)
+	checkLevelsOff(t, t, chain.CurrentVersion, int(testRetention/time.Second))
 }
 
 func TestStorageLevelsOffAfterOneBlobFromTheFuture(t *testing.T) {
-	checkLevelsOff(t, known.Open(t, 7183, "nothing has expired"), 1, 100)
+	checkLevelsOff(t, known.Open(t, 7183, "nothing has expired"), chain.CurrentVersion, 1, 100)
+}
+
+func TestStorageLevelsOffAfterAnEmptyBlockFromTheFutureAtVersion3(t *testing.T) {
+	checkLevelsOff(t, known.Open(t, 7183, "nothing has expired"), chain.Version3, 1)
 }
 
 func TestAnArchiveIsPrunedOnADiskThatAllowsOnlyDeletionsThoughItHasNoTally(t *testing.T) {
