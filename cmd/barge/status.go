@@ -81,7 +81,9 @@ func isReady(s client.Status) bool {
 
 // areReady waits for a keeper's search only if it may wait for ever, as between two new disks. Any contact that is down keeps that open, and must not stop a rollout.
 func areReady(statuses []client.Status, awaitsSearch bool) bool {
-	return !slices.ContainsFunc(statuses, func(s client.Status) bool { return !isReady(s) || awaitsSearch && s.Older != nil && s.Older.Search != "" })
+	return !slices.ContainsFunc(statuses, func(s client.Status) bool {
+		return !isReady(s) || awaitsSearch && s.Older != nil && s.Older.Search != ""
+	})
 }
 
 const checkTheNode = "check that the node runs, and that --node ($BARGE_NODE) is its api.listen"

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -31,6 +32,7 @@ func TestSeedsOfOperatorsActions(t *testing.T) {
 		trace = os.Stdout
 	}
 	s := playRuns(t, cmp.Or(*operatorSeeds, *seedCount/200, 1), func(i uint64) (string, Result) {
+		debug.SetGCPercent(150) // These runs have many copies of large disks. The caller puts it back.
 		return fmt.Sprint("seed ", *firstSeed+i), playOperator(*firstSeed+i, trace)
 	})
 	if s.runs >= 100 {
