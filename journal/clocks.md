@@ -143,3 +143,8 @@ The rule for a 404 moved into package `clock` so that the simulator runs the sam
 `TestWrongClocksCostNoBlobAndNeedNoOperator` scripts ten faults for each pace. On `d4fbc82` every case that commits a block from the future loses the blob and halts.
 One mistake was ours: the long storm at first kept the 100 ms blocks of some seeds, and seed 2060 posted five times what the chain could commit before the calm's deadline. We gave those storms a block a second,
 which was half the cause: seed 20260 then missed the deadline with every block of the calm full. We then gave a long storm fewer posts, which [a review undid](audit.md#the-tests-that-were-changed).
+
+## Rules that depend on the version
+
+- From version 3 on, a machine that was off or is new takes a quorum's word for a block's age from the headers. Its 410 comes a few minutes later than another node's.
+- From version 4 on, the first block of an era may add more than an hour to `elapsed`, and the doubt after a jump lasts until a block has blobs.

@@ -3,6 +3,10 @@
 //
 // backend.go reads and post.go posts for the connectors, access.go says who may post, and watch.go knows whether the chain moves.
 // records.go serves records, feed.go gives streams the latest blocks, and mirror.go lets package client read the archives.
+//
+// Once a node has shown it an order, a proxy refuses even stale reads of the abandoned blocks. Until the new era has a block, it
+// serves them again if a testimony shows that the chain goes on without the order, or if the order is unsigned and most of its nodes
+// show none.
 package proxy
 
 import (

@@ -34,10 +34,21 @@
 // has, unless the new greeting has another epoch, which shows that the peer has restarted or has lost the session.
 // A peer's key comes from TLS, and its name from the charter or its ticket. Its region and address are its own word.
 //
+// Each process begins its sessions with a signed random nonce and its age. A peer that sees two nonces for one key shows each
+// process the other's, and the process signs that too. The younger one exits when it sees its own fresh nonce signed by the
+// older. Two copies of a follower may share no peer, so each also reports to one validator that its key selects.
+//
+// A guest exchanges only charters, orders and commit certificates. It is a retired key, the successor that an admitted key has
+// signed for, or a configured contact that claims a newer charter.
+//
 // # Chunks
 //
 // A message is a protobuf frame with one field, so its first bytes give its kind and size. Frames are cut into the chunks of outbox.go.
 // Each frame starts a new chunk, which holds at least its first 8 bytes. An empty chunk is a keepalive.
+//
+// Offers, posts and sync replies wait for room in their lane. Any other message that finds none is left out, and requested again.
+// Shards, posts and slices get equal shares of the uplink, and the lowest height's shards go first. A peer that sends needlessly
+// small packets is read four times a second.
 //
 // There is no order between classes, so a certificate can arrive before a row that was sent ahead of it.
 //

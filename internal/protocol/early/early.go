@@ -6,6 +6,8 @@
 //	serve.go  any node's [Server] answers those requests, within one budget for all askers
 //
 // The headers are kept by [pending.Ahead]. Blocks still arrive, and are committed, as if none of this existed. See journal/early-receipts.md.
+//
+// A follower fetches single blobs at up to 2 MB/s. While a change of the registry is pending, its receipts wait for the block.
 package early
 
 import (

@@ -2,6 +2,15 @@
 //
 // A [Seeker] keeps three gateways and some neighbours, and takes the stream from one gateway, its upstream.
 // A [Feeder] is the other end of that. Package swarm brings the rows.
+//
+// A follower replaces a gateway that has been silent for 1.5 s, and its upstream if two blocks in a row need sync. While it makes no
+// progress it replaces one every 5 s, and tries other regions, but returns if the chain or its own link turns out to have been down.
+// It replaces all three at once if the headers show that all are absent, or if a block with room omits a post that they have had for
+// a second.
+//
+// A follower is cut off after 2.5 s without a commit and without a good heartbeat from a validator or its upstream. If a gateway
+// contradicts them, it takes posts for some seconds more while it seeks another upstream. Heartbeats list the followers that they
+// have passed through, so a ring of followers cannot keep reassuring itself.
 package follow
 
 import (

@@ -11,6 +11,14 @@
 //	carry.go     a locked block that its era commits again
 //	refused.go   an order that goes back too far for this node
 //	evidence.go  what a node keeps when two of them disagree
+//
+// The charters of all branches form a tree. Those that the kept block's header names count, and so do those of the order's own era.
+// Nodes keep each signed order that they have gone by, and also a void charter's announcement: the abandoned blocks cannot be read
+// without it, and a later order may return to them.
+//
+// An order's file carries the announcements of its branch, and an annex with a second signature, which lists the charters and orders
+// that it undoes. A validator that gets the order without all of that does not begin the era, and a node or a client fetches what it
+// lacks. A peer that awaits a later, unknown charter does not count as having the order.
 package forks
 
 import (

@@ -18,6 +18,7 @@
 // that alone tells it whether Byzantine nodes' rounds explain a long height: see [Requester.AskPatience].
 //
 // However many clients and peers ask, a node begins read-index requests at a bounded rate: see pace.go.
+// That is five in a row, and then 38 a second among four validators, or one among 120.
 package readindex
 
 import (

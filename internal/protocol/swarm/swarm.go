@@ -8,6 +8,10 @@
 //  6. A follower that uploads much of its own serves no neighbour, and does not pull its own blobs (uploader.go).
 //
 // Package follow chooses the gateways and the neighbours, and brings the stream that names the rows. journal/pulling.md has the alternatives.
+//
+// A follower dials four neighbours. It asks each for four slices at a time while it lags, spares a late one unless most are late,
+// and replaces it after 3 s. It is starved once a certified block has had no slice from them for 0.2 s, and syncs that block after
+// 0.3 s. While its clients post over 4 MiB/s, it tells only those that it feeds of its slices.
 package swarm
 
 import (

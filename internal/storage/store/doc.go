@@ -7,7 +7,9 @@
 // which moves only after that, so they never see what a crash could take back.
 //
 // A catalog beside the segments repeats what the index says of each block that
-// is held, so that a lost or damaged index can be rebuilt.
+// is held, so that a lost or damaged index can be rebuilt. It is written after
+// the index, from which a start completes it. On a slow disk, all blocks that
+// arrive during one commit share the next.
 //
 // This package commits, reads and prunes, and has all the locks. [Store.Commit] is the way forward, and [Store.Put]
 // the one write below the tip. The packages in internal/ each import only those above them in this list:
@@ -76,6 +78,7 @@
 // to an hour, so that a peer which is syncing can finish. Both move in the commit's own batch, and pruning unlinks files afterwards.
 //
 // Neither moves unless the tip names the charters that are known, since only those have the retentions.
+// A node that lacks them takes them from its own blocks, or else from its peers, and answers 503 meanwhile.
 //
 // A node that keeps blobs for longer than the chain gives none up in a fast-forward. The rest of its window becomes its older
 // blocks, each of which is held or skipped. A skipped block can be filled in at any time. Its blobs then go on a shelf,

@@ -8,6 +8,11 @@
 //	adopt.go      giving those to their blocks, once the headers are here
 //	loose.go      serving those whose blocks cannot be placed
 //	expired.go    the blocks that must not get any
+//
+// A rebuild copies the unexpired blocks' entries from the catalog, and then the older headers, whose hash links it checks. Over
+// 16,384 expired ones wait until the node runs. It finds the blobs of a damaged entry by scanning the segments, and waits for any
+// cold folder that it must scan. A node that keeps no blobs past the window sets unclaimed ones aside only if there are more than
+// failed rounds can leave.
 package salvage
 
 import (
