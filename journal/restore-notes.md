@@ -78,3 +78,28 @@ An era waits for a quorum of each charter that its order undoes. If the keys of 
 | The holders of the order forbid the old branch | They cannot reach it, which is the case in question |
 
 A chain that has lost the keys of a third of its charter has no quorum without an order either. So the order takes nothing away: it only is no means to replace validators without their consent. A lost machine costs nothing while its keys are backed up, since a restored home with an empty store can show the order.
+
+## The seeds of disasters
+
+`TestSeedsOfDisasters` plays four validators and two followers, with charters that add or replace one. Each seed has two or three disasters. Some nodes first fall behind. Then any nodes are restored by the command, each from any backup, often just as a block is decided. Any others lose power or go away. The operator has no receipt, runs only the commands that the statuses print, and makes orders from the nodes in reach. A run fails on a fork, a second signature, a false read, a ban or a stall. It also fails if a decided block is lost without an order, or by one although a node in reach had its lock. It has no liars, signers, snapshots or wrong clocks.
+
+We took three fixes out, one at a time, and ran seeds from 1 until about ten had failed:
+
+| Taken out | Failed | How |
+|---|---|---|
+| The carrying of a locked block | 10 of 60 | A decided block is replaced |
+| The note of a restore | 11 of 38 | The same, a fork, and a false read |
+| Both fixes of bug 12450 | 10 of 37 | The same, and a false read |
+
+No fresh seed forked the chain or lost a block that it had to keep. These failed otherwise:
+
+| Seeds | Failed | Cause |
+|---|---|---|
+| 1 to 120 | 1 | [A crash](bugs/a-validator-with-blocks-of-a-void-charter-crashed.md) |
+| 1,000 from 13350000 | 2 | [A status with no way on](bugs/a-status-named-no-way-on-from-a-lost-block.md). In the other, the test took a repair for done while two validators still sat out. It now waits until all vote |
+| 2,000 from 13351000 | 1 | [A needless ban](bugs/a-shard-of-a-given-up-branch-got-its-sender-banned.md) |
+| 1,000 from 13353000 | 2 | [A halt](bugs/overlooked-validators-stayed-mute-below-a-pending-charter.md). In the other, a simulated node lacked the links that a real order's file has. It now gets them |
+
+## The finders' scripts
+
+The 19 scripts of bugs 10301, 10302, 10305 to 10309, 10311 to 10314, 10607, 10704, 10708, 10709 and 10901 to 10904 run the real programs. Those of 10902 to 10904 are adapted, since a step that they took is now refused. Each passed three times, and its control once, both before the order began to carry locked blocks and after `barge recover` got `--force`.

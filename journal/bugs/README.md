@@ -1203,3 +1203,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13260](a-quick-swap-of-a-cold-disk-went-unnoticed.md) | A copy that took a cold disk's place within a second was not checked | fixed |
 | [13261](positions-that-every-node-had-lost-never-came-back.md) | Positions that every node had lost never came back | fixed |
 | [13262](a-retired-contact-made-a-keepers-search-last.md) | A retired contact made a keeper's search last | fixed |
+| [13362](overlooked-validators-stayed-mute-below-a-pending-charter.md) | Overlooked validators stayed mute below a pending charter | fixed |

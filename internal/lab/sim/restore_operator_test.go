@@ -52,6 +52,7 @@ type operator struct {
 
 func newOperator(w *world, d dice) *operator {
 	o := &operator{restorer: &restorer{ledger: newLedger(w), dice: d}, precommits: map[eraPosition]map[chain.Hash]chain.Set{}}
+	w.ordersAreFiles = true
 	w.witness.onSent = func(from *node, m wire.Message) {
 		o.noteSent(from, m)
 		for _, s := range wire.Statements(m) {

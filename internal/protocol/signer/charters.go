@@ -29,10 +29,12 @@ func (n charterName) isKnown(g *chain.Genesis) bool {
 // Whatever goes by the validators' indexes is dropped. The positions, the floor, a loss and the era stay.
 // The log changes only with the next write: until then this validator may be needed to decide the old charter's last block again.
 func carryOver(r *record, charter *chain.Charter) error {
+	// A node may have entered its era with given-up blocks of a later charter. The record then holds nothing of that charter.
+	isUnused := r.era > 0 && r.Height() == 0 && r.floor == 0
 	switch {
 	case r.under == nameOf(charter):
 		return nil
-	case r.under.number > charter.Number:
+	case r.under.number > charter.Number && !isUnused:
 		return fmt.Errorf("%w until it has caught up: its signing record is of charter %d, and its chain is at charter %d", ErrMute, r.under.number, charter.Number)
 	case !r.under.isKnown(charter.Genesis):
 		return fmt.Errorf("%w: its signing record is of a charter %d that its chain does not have", ErrMute, r.under.number)

@@ -327,3 +327,27 @@ func TestASignerWhoseRecordHasSurvivedARestoreNamesNoNote(t *testing.T) {
 		}
 	}
 }
+
+// The order keeps the announcement of a charter. The node still has that charter's blocks when it gets it, and then loses them.
+func TestARecordThatHasOnlyEnteredItsEraUnderALaterCharterSignsUnderAnEarlierOne(t *testing.T) {
+	for _, hasSigned := range []bool{false, true} {
+		b := newBooth(t)
+		first, order := b.Charter, chain.Order{Era: 1}
+		_, next := b.Amend(b.Anchor(), func(m *chain.Motion) { m.MaxBlobs++ })
+		log, frames, err := wal.OpenMirror(wal.MirrorConfig{FS: b.disk, Paths: [2]string{"c", "d"}, Choose: Newer(b.Genesis, "v000"), Serial: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		keeper := Keep(log, frames, b.Keys[0])
+		s, _, err := keeper.Open(next.Charter, 0, order)
+		if err == nil && hasSigned {
+			_, err = s.Vote(chain.Position{Height: next.From, Step: chain.Prevote}, chain.Hash{})
+		}
+		if err == nil {
+			s, _, err = keeper.Open(first, 0, order)
+		}
+		if err != nil || (s.Mute() != nil) != hasSigned {
+			t.Fatalf("if it has signed (%v), it ends with %v, or is mute: %v", hasSigned, err, s.Mute())
+		}
+	}
+}
