@@ -164,7 +164,7 @@ func (m *meter) entered(height uint64, round int) {
 }
 
 // sent sees each frame that leaves a node. A blob is named by the frame in which a proposer, honest or not, signs for it.
-// A row that is dealt before its height has begun counts from then on, until a header takes its place.
+// A row that is dealt before its height has begun counts from then on, until a header takes its place or its height is over.
 func (m *meter) sent(from *node, f *frame) {
 	if is[*wire.Slice](f.message) {
 		m.fedBy[from.id] += f.size
@@ -191,6 +191,16 @@ func (m *meter) sent(from *node, f *frame) {
 				m.names[name] = true
 				m.named += ref.Size + blobOverhead
 			}
+		}
+	}
+}
+
+// committed sees a height end. Rows that were dealt for it and never named were waste, and excuse no bytes.
+func (m *meter) committed(height uint64) {
+	for row, size := range m.ahead {
+		if row.height <= height {
+			m.named -= size
+			delete(m.ahead, row)
 		}
 	}
 }
