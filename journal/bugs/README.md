@@ -1204,3 +1204,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13261](positions-that-every-node-had-lost-never-came-back.md) | Positions that every node had lost never came back | fixed |
 | [13262](a-retired-contact-made-a-keepers-search-last.md) | A retired contact made a keeper's search last | fixed |
 | [13362](overlooked-validators-stayed-mute-below-a-pending-charter.md) | Overlooked validators stayed mute below a pending charter | fixed |
+| [13451](a-flood-took-the-slots-of-posts-that-were-being-checked.md) | A flood took the slots of posts that were being checked | fixed |

@@ -118,6 +118,8 @@ type planner struct {
 	*candidates
 	Plan
 	requester *requester
+	// checksShare means that a worker has the signature of a post within a registered share, which has missed a block.
+	checksShare bool
 }
 
 // Plan looks through all the offers. The requests that it returns count as sent.
@@ -211,6 +213,9 @@ func (p *planner) arrange(posts []*order.Post, t Turn, counts func(*order.Post) 
 		posts, arranged = kept, p.world.Shares().Arrange(kept, t.Taken...)
 	}
 	if slices.ContainsFunc(arranged, func(post *order.Post) bool { return !post.Spare && isUnsigned(post) }) {
+		p.checksShare = p.checksShare || slices.ContainsFunc(arranged, func(post *order.Post) bool {
+			return post.Reserved() && post.Waited > missedBlock && isUnsigned(post) && slices.ContainsFunc(p.offers[post.Index], p.checker.isUnchecked)
+		})
 		// The next in line may be no better, so checking them all is cheaper than sorting again for each.
 		arranged = p.world.Shares().Arrange(p.withoutGaps(slices.DeleteFunc(posts, isUnsigned)), t.Taken...)
 	}
@@ -305,7 +310,8 @@ func (p *planner) pick(arranged []*order.Post, t Turn) (used int) {
 		if post.Weight > room || p.signature(post).IsZero() || taken.Overlaps(post.Refs) || isChange && hasChange || !isReady(p.cursor, post) {
 			continue
 		}
-		if !p.holds(post.Refs) {
+		// A slot cannot be taken back, so none goes to a flood while a worker may yet show that a rollup needs it.
+		if !p.holds(post.Refs) || t.Patient && p.checksShare && !post.Reserved() {
 			room, p.Awaits = room-post.Weight, true
 			continue
 		}
