@@ -121,3 +121,10 @@ One machine plays a quarter of the bytes among 15 validators, and is short of pr
 3. Is an outage's backlog gone in its own time, and are healthy waits as they were?
 
 A trial among ten validators and 15 followers comes first, since the scripts have new jobs.
+
+## The questions on load
+
+Followers now need credit from their gateways, and a backlog's small posts are offered whole. Only the full size has 80 followers to a region and lagging machines among them:
+
+1. While a charter replaces 40 validators, does any post still wait over 12 s?
+2. Does any after an outage of 30 s, apart from its backlog, and does that still go in about 35 s?

@@ -39,6 +39,7 @@ parse_job() {
 	a1double) pace=eager usual=45 drain=12 flags="$harbor --load 60 --overload" ;;
 	r5at[0-9]*) pace=eager usual=180 drain=12 flags="$harbor --load ${scenario#r5at} --overload" ;;
 	h5) pace=eager usual=85 drain=12 flags="$harbor --cut us-east,us-west --outage 30s --outage-at 5s" ;;
+	swap) pace=eager usual=90 drain=12 flags="$harbor --replace-validators $((validators / 3))" ;;
 	a1ordered) pace=eager usual=45 drain=12 flags="$harbor --ordered" ;;
 	a1disks) pace=eager usual=45 drain=12 flags="$harbor --slow follower-disks" ;;
 	a1cores) pace=eager usual=45 drain=12 flags="$harbor --slow follower-cores" ;;
