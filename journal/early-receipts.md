@@ -18,7 +18,7 @@ A follower keeps the certified headers above its tip, in memory and without a ga
 | Bytes | A blob is taken from the rows that have arrived, from the node's own posts, or from a gateway | |
 
 - **Getting commits.** While a client waits, the follower asks two of its first three gateways for the commits above its head. A gateway sends each when it has decided the height, before it writes the block. The pair changes every eight heights, and at each retry.
-- **Which headers count.** Each must pass the fork guard, be of the node's era, and name the head as its parent. None may carry a document, or lie where a registry or a charter is pending. So the charter that certified it cannot have been superseded, and the node's registry is the one after its head. Those few blocks get their receipts when they are committed.
+- **Which headers count.** Each must pass the fork guard, be of the node's era, and name the head as its parent. None may carry a registry or lie where one is pending, and the node must know every charter that it names ([12960](bugs/a-lagging-follower-refuses-posts-until-it-has-passed-a-change.md)). So the charter that certified it cannot have been superseded, and the node's registry is the one after its head. Those few blocks get their receipts when they are committed.
 - **Reads.** A follower fetches at most 2 MB/s, and one largest payload at once. A gateway serves 2 MB/s to all askers together, in turns, and reads on a worker. The read ends with the blob or the block, whichever comes first, so a spent budget only brings back the old wait.
 - **One overlay.** `ahead.Store` is the store with those headers on top. The pool, the API and the attester read through it, so there is no second copy of any route.
 

@@ -1086,7 +1086,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [10508](equal-records-got-their-follower-throttled.md) | Equal records got their follower throttled | fixed |
 | [10509](records-behind-a-gap-get-their-follower-throttled.md) | Records behind a gap get their follower throttled | fixed |
 | [10906](a-charter-makes-a-lagging-follower-refuse-every-post.md) | A charter makes a lagging follower refuse every post | fixed |
-| [12960](a-lagging-follower-refuses-posts-until-it-has-passed-a-change.md) | A lagging follower refuses posts until it has passed a change | open |
+| [12960](a-lagging-follower-refuses-posts-until-it-has-passed-a-change.md) | A lagging follower refuses posts until it has passed a change | partly fixed |
 | [10907](a-follower-that-fell-behind-in-a-quiet-while-refuses-every-post.md) | A follower that fell behind in a quiet while refuses every post | fixed |
 | [10905](a-node-on-a-slow-link-never-catches-up.md) | A node on a slow link never catches up | fixed |
 | [10908](a-new-node-on-a-slow-link-never-leaves-height-0.md) | A new node on a slow link never leaves height 0 | fixed |

@@ -60,9 +60,10 @@ func TestALaggingFollowerTakesPostsOnceACharterHasBegun(t *testing.T) {
 	})
 }
 
+// The posts go on until the follower's own blocks have passed the boundary. See bug 12960.
 func TestALaggingFollowerTakesPostsWhileACharterIsPending(t *testing.T) {
 	t.Parallel()
-	bug, s := known.Open(t, 12960, "this node is catching up"), plain(1, 4, 1)
+	s := plain(1, 4, 1)
 	s.reforms = []string{"limits"}
 	withOneFollower(t, s, func(w *world, follower *node) {
 		w.run(5 * time.Second)
@@ -70,8 +71,27 @@ func TestALaggingFollowerTakesPostsWhileACharterIsPending(t *testing.T) {
 		w.postEverySecond(follower, 30)
 		w.assembly.convene(s.reforms[0])
 		w.await(5*time.Minute, func() error { return unless(w.chain.NewestCharter().Number > 0, "no charter is announced") })
+		for !w.isOver() && follower.tip() <= w.chain.NewestCharter().From {
+			if saved, refusal := w.postEverySecond(follower, 20); saved < 20 {
+				t.Fatalf("at height %d, %d of 20 posts are saved: %v", w.witness.height, saved, refusal)
+			}
+		}
+	})
+}
+
+func TestALaggingFollowerTakesPostsWhileARegistryIsPending(t *testing.T) {
+	t.Parallel()
+	bug := known.Open(t, 12960, "this node is catching up")
+	withOneFollower(t, plain(1, 4, 1), func(w *world, follower *node) {
+		w.run(5 * time.Second)
+		follower.blocksLate = 25 * time.Second
+		w.postEverySecond(follower, 30)
+		w.registrar.change(w.nodes[0].process)
+		w.await(time.Minute, func() error {
+			return unless(w.witness.headers[w.witness.height].Registry.IsPending(), "no registry is pending")
+		})
 		if saved, refusal := w.postEverySecond(follower, 20); saved < 20 {
-			bug.Errorf("after the announcement, %d of 20 posts are saved: %v", saved, refusal)
+			bug.Errorf("after the change, %d of 20 posts are saved: %v", saved, refusal)
 		}
 	})
 }

@@ -126,18 +126,26 @@ func TestAFollowerFarBehindRepeatsItsRequestLessAndLessOften(t *testing.T) {
 	}
 }
 
-func TestNoHeaderOfAnotherEraOrThatCarriesADocumentBecomesTheHead(t *testing.T) {
+func TestNoHeaderOfAnotherEraOrThatCarriesARegistryBecomesTheHead(t *testing.T) {
 	later := *network
 	later.Era = 1
 	for name, b := range map[string]chain.Block{
 		"another era": later.Block(network.Anchor(), "a", chaintest.Blob([]byte("x"))),
 		"a registry":  network.Block(network.Anchor(), chain.RegistryNamespace, chaintest.Blob([]byte("x"))),
-		"a proposal":  network.Block(network.Anchor(), chain.CharterNamespace, chaintest.Blob([]byte("x"))),
 	} {
 		n := newNode(t, follower)
 		if n.learn(b, network.Block(b.Header().Anchor(), "a")); n.answered != nil {
 			t.Errorf("after %s it has answered from %v", name, n.answered)
 		}
+	}
+}
+
+// See bug 12960.
+func TestTheHeadPassesAnAnnouncementAndIsNoProofOfIt(t *testing.T) {
+	blocks, _ := network.Amend(network.Anchor(), func(m *chain.Motion) { m.MaxBlobs++ })
+	n := newNode(t, follower)
+	if n.learn(blocks[:3]...); !slices.Equal(n.answered, answered{1, 2, 3}) || n.heights.Ahead.Settled() != 0 {
+		t.Errorf("it has answered from %v, and claims to know the charters through %d", n.answered, n.heights.Ahead.Settled())
 	}
 }
 

@@ -22,8 +22,8 @@ const (
 // A validator has none, so its head is its tip.
 //
 // Some store has the block of each, by a peer's word or because a later one is certified. So no power cut leaves a receipt without its block.
-// They form one line from the tip, in the node's era, and none changes the charter or the registry or lies where a change is pending.
-// So the charter that has certified each is not superseded, and the node's charter and registry are also those after its head.
+// They form one line from the tip, in the node's era, and the node could verify each only once it knew the charters that it names. So none is certified by a charter that is superseded.
+// None changes the registry or lies where such a change is pending, so the node's registry is also that after its head.
 type Ahead struct {
 	// Store is the node's, and goes on through these headers.
 	Store *ahead.Store
@@ -79,15 +79,26 @@ func (a *Ahead) CanReach() bool {
 // CanGrow reports whether the head could move before the tip does, as far as is known.
 func (a *Ahead) CanGrow() bool {
 	hs := a.heights
-	if hs.env.IsValidator() || hs.rebuilding || !hs.registries.IsCurrent() || !hs.IsGoverned() || !hs.guard.IsOnChosenBranch() {
+	if hs.env.IsValidator() || hs.rebuilding || !hs.registries.IsCurrent() || !KnowsCharters(hs.env.Charter.Genesis, hs.tipProof) || !hs.guard.IsOnChosenBranch() {
 		return false
 	}
 	next, isHere := a.loose[a.Head().Height+1]
-	return len(a.run) < MaxAhead && a.run.Blobs() < mostBlobsAhead && !(isHere && changesRules(next.Header()))
+	return len(a.run) < MaxAhead && a.run.Blobs() < mostBlobsAhead && !(isHere && changesRegistry(next.Header()))
 }
 
-func changesRules(h *chain.Header) bool {
-	return h.Charter.IsPending() || h.Registry.IsPending() || slices.ContainsFunc(h.Blobs, chain.BlobRef.IsDocument)
+func changesRegistry(h *chain.Header) bool {
+	return h.Registry.IsPending() || slices.ContainsFunc(h.Blobs, func(ref chain.BlobRef) bool { return ref.Namespace == chain.RegistryNamespace })
+}
+
+// Settled returns the height through which the node knows all that the chain says of charters: its head, unless a header on the way there
+// has a part in changing one. Proposals and approvals are in the blocks' bytes.
+func (a *Ahead) Settled() uint64 {
+	for _, c := range a.run.Above(a.heights.tip.Height) {
+		if c.BearsOnCharter {
+			return c.Header().Height - 1
+		}
+	}
+	return a.Head().Height
 }
 
 // lacks reports whether a commit is worth verifying for the run.
@@ -95,7 +106,7 @@ func (a *Ahead) lacks(commit chain.Proof) bool {
 	hs, number, head := a.heights, commit.Header.Height, a.Head().Height
 	_, isHere := a.loose[number]
 	return !hs.env.IsValidator() && !isHere && head < number && number <= head+AheadWindow &&
-		commit.Certificate.Era == hs.guard.Believed() && hs.env.Charter.Governs(number) && !hs.guard.Doubts(commit)
+		commit.Certificate.Era == hs.guard.Believed() && hs.env.Charter.CharterAt(number).Number <= hs.env.Charter.Number && !hs.guard.Doubts(commit)
 }
 
 // note takes a commit that the guard has accepted.

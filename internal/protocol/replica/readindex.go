@@ -26,7 +26,7 @@ func (n askingReadIndex) Reached() uint64 {
 	if !n.r.heights.Registries().IsCurrent() || !n.r.heights.IsGoverned() {
 		return 0
 	}
-	return n.r.heights.Ahead.Head().Height
+	return n.r.heights.Ahead.Settled()
 }
 
 func (n askingReadIndex) Era() chain.Era { return n.r.guard.Believed() }

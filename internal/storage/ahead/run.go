@@ -18,6 +18,9 @@ type Run []*Header
 // Header is one of a [Run].
 type Header struct {
 	chain.Certified
+	// BearsOnCharter says that it has a document, or lies where a charter is pending.
+	BearsOnCharter bool
+
 	anchor chain.Anchor
 
 	// These are made when they are first needed.
@@ -29,7 +32,9 @@ type Header struct {
 
 // With returns r and the header that follows it.
 func (r Run) With(c chain.Certified) Run {
-	return append(slices.Clip(r), &Header{Certified: c, anchor: c.Header().Anchor()})
+	h := c.Header()
+	bears := h.Charter.IsPending() || slices.ContainsFunc(h.Blobs, chain.BlobRef.IsDocument)
+	return append(slices.Clip(r), &Header{Certified: c, BearsOnCharter: bears, anchor: h.Anchor()})
 }
 
 func (h *Header) paths() *chain.Paths {
