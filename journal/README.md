@@ -101,6 +101,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [quarter-of-harbor.md](quarter-of-harbor.md) | How does the new code fare against `b8d36700` at a quarter of Harbor, run by run? |
 | [many-machines.md](many-machines.md) | What did rows do among 120 validators over real TCP? |
 | [where-the-time-goes.md](where-the-time-goes.md) | At full size, which phase is the longest, and what are the machines doing in it? |
+| [each-change-for-capacity.md](each-change-for-capacity.md) | What does each change for capacity gain, timed in turn with the one before it? |
 | [capacity.md](capacity.md) | What kept the chain at 45 MB/s, what did each change gain, and what stands in the way now? |
 | [baseline.md](baseline.md) | How fast was the first version that worked? |
 | [tail.md](tail.md) | Where do the slowest posts spend their time on the Tidewater network, with and without faults? |

@@ -89,7 +89,7 @@ All else was as above. The hosts withheld 5 to 8% of the median VM's processor t
 - A validator took at most 1,196 MB, and a follower 662.
 - **The benchmark failed four runs for receipts that it could not check,** each on one VM whose followers were still behind at the end. In the three runs of `d5860500` those were 87 posts, and the proposers' traces have 82 of them at the heights of their receipts. The other five came after the traces had been collected, and were read back. No run had a wrong answer.
 
-`0e7ce3a5` and the fix of [12907](bugs/empty-blocks-passed-over-an-outages-small-posts.md) came later, and have not run at this size.
+`0e7ce3a5` and the fix of [12907](bugs/empty-blocks-passed-over-an-outages-small-posts.md) came later. [With those](where-the-time-goes.md#the-answers-on-load) the backlog takes 40 s.
 
 ### Where the time goes now
 
@@ -130,7 +130,7 @@ A block's votes now take as long at 60 MB/s as at 30. The last followers were on
 | `--validators 20 --followers 20 --reads 1 --max-blobs 256 --saturate --duration 20s --retention 10m` (R1, target 60) | Blobs a second | 36.6, 26.7, 39.8 | 39.2, 40.8, 40.9 |
 | | Longest gap | 4.2, 7.1, 5.3 | 1.6, 1.7, 1.4 |
 
-Two of the supply's changes were also timed by themselves, in turn with their parents, over real TCP. That had 15 validators and 5 followers on 32 quiet cores, at a quarter of the links and blocks, with 15 MB/s offered for 16 s. **Neither gains beyond the noise alone,** where [all five together](supply-at-the-limit.md) go from 12 to 15 MB/s. Most other changes were timed only in groups or in the simulator, as their entries say.
+Two of the supply's changes were also timed by themselves, in turn with their parents, over real TCP. That had 15 validators and 5 followers on 32 quiet cores, at a quarter of the links and blocks, with 15 MB/s offered for 16 s. **Neither gains beyond the noise alone,** where [all five together](supply-at-the-limit.md) go from 12 to 15 MB/s. [A later series](each-change-for-capacity.md) has each change.
 
 | | Saved by the parent | By it | Payloads' mean at the parent | At it |
 |---|---|---|---|---|
@@ -140,7 +140,9 @@ Two of the supply's changes were also timed by themselves, in turn with their pa
 ### Liars and faults
 
 A model that had written none of it ran nine recorded runs of real processes with kills, pauses, cuts, wipes, outages and new charters, among up to 16 validators. It saw no loss or wrong answer. It found two faults of these changes, which are fixed: a follower behind an uploading follower stood still, and [12907](bugs/empty-blocks-passed-over-an-outages-small-posts.md). It tried no liars or power cuts.
-The adversary's saved attacks still fail, but no new search was run. [dealing-ahead.md](dealing-ahead.md) has what a lying gateway gains.
+A second model played liars, power cuts and signers among up to 22 validators, in five recorded runs of about 133,000 requests. It saw no loss or wrong answer, and three ways to pass a share over: bugs 13201, 13202 and 13207.
+
+The adversary searched each of its seven goals for five minutes, among ten eager validators at `53f42f55`: 108,428 games. No finding cost an honest proposer its round, or took an honest message over its budget. The longest height took 7.6 s for `length`, and 11.1 s for `wait`. Replayed at `e22d41e2`, the findings for the other five goals give the same figures; those for `wait` and `turns` were replayed only without their posts, and do so too. Its blocks have six blobs, so it says nothing of dealing early. [dealing-ahead.md](dealing-ahead.md) has what a lying gateway gains.
 
 ### Fresh seeds
 

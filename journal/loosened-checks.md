@@ -68,9 +68,9 @@ No run had all phases with `repeal` among them.
 
 ## With the work on capacity
 
-A model that had not written them read the changes to existing tests from `e22d41e2` to `3e68f08f`, and found these looser. [simulator-luck.md](simulator-luck.md) gives the reasons for the first five. None has been tightened again.
+A model that had not written them read the changes to existing tests from `e22d41e2` to `3e68f08f`, and found these looser. [simulator-luck.md](simulator-luck.md) gives the reasons for the first five. The first has been tightened again.
 
-1. The bound on work counts rows that were dealt ahead and never sealed, so wasted dealing raises its own bound. This matters most.
+1. The bound on work counts rows that were dealt ahead and never sealed, so wasted dealing raises its own bound. **Tightened:** such a row now stops counting when its height ends, and the 2,000 seeds pass.
 2. The longer storms excuse bug 1163 in one more case.
 3. For records without a share, the flood ends 30 s into the calm, in place of a forced share.
 4. Seeds with a past get a longer calm, though on slower links.

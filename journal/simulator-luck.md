@@ -88,7 +88,7 @@ With a share that seed now fails otherwise: five minutes of posts on a chain of 
 | Seeds with a past | The drawn links, in place of links that carry the past in a second. Where they are slower, the calm gets the time that 500 bytes a block take on top: 12 s at 1.5 Mbit/s |
 | Records without a share | The forced share is gone. The flood ends 30 s into the calm, and every demand stays |
 | The longer storms | Those with four blobs to a payload and one to a block are marked for bug 1163's symptom |
-| The bound on work | A row that is dealt for a later height counts as named from then on, and no longer only from its seal. It still counts once. One that is never sealed now counts too. Seed 5011570 under shift 3 had 9 MB of such shards, while the height before lost rounds |
+| The bound on work | A row that is dealt for a later height counts as named from then on, and no longer only from its seal. It still counts once. One that is never sealed counts only until its height ends. Seed 5011570 under shift 3 had 9 MB of such shards, while the height before lost rounds |
 | `TestASlowFollowerAnswersPostsRepeatsAndReadsAtOnce` | Both followers know the validators, and the script itself makes the read that it had left to a background client. The reader with one peer has a test of its own |
 | `TestAGatewayDelaysPiecesByFourBlocksHoweverQuickThoseAre` | It counts the pieces that the liar has held up, where it took a longer wait as proof of that. The limit is the same |
 | `TestSeedsAtTheCurrentVersion` | It is `TestSeedsAtEarlierVersions`. `TestSeeds` and `TestSeedsThatChangeTheCharter` have its two demands |

@@ -8,7 +8,7 @@ These have shown only among 120 validators and 400 followers. [capacity.md](capa
 
 **Cause.** The chain carried about 45 MB/s under a load of 30.
 
-**What is left.** `d5860500` drains at 54 MB/s. From 35 s after the heal, payloads waited 1.5 s in the mean and 3.3 s at worst, in one run.
+**What is left.** `77f044cd` drains at 51 MB/s. From 35 s after the heal, payloads waited 2.5 s in the mean and 5.7 s at worst, [in one run](where-the-time-goes.md#the-answers-on-load).
 
 ## What is left of 11103
 

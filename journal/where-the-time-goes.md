@@ -128,3 +128,17 @@ Followers now need credit from their gateways, and a backlog's small posts are o
 
 1. While a charter replaces 40 validators, does any post still wait over 12 s?
 2. Does any after an outage of 30 s, apart from its backlog, and does that still go in about 35 s?
+
+## The answers on load
+
+`77f044cd` played each job **once** on 255 VMs, as for [capacity](capacity.md#the-answers), but with no delay inside a region. The hosts withheld 1 to 2% of the median VM's processor time, and up to 41% of the worst, so these were better machines than before. All 56,546 posts were saved, no round was lost, and no check failed.
+
+| Job | Window | Small, the worst 10 s | Batch | Payload |
+|---|---|---|---|---|
+| `swap`, seed 1 | While the charter is proposed | 0.99 | 1.13 | 1.76 |
+| | The 6 s after it begins | 1.26 | 1.85 | 2.02 |
+| | After that | 0.99 | 1.27 | 1.55 |
+| `h5`, seed 2 | From 35 s after the heal | 1.01 | 1.95 | 5.68 |
+
+1. **No post of `swap` waited over 12 s,** where a tenth had waited over 15 at `f9313310`. The longest took 10.3 s and eight tries. It entered at one of three followers on a VM whose disk was four times as busy as the others', and which were 10 s behind. At every other node the longest wait was 2.0 s. The charter began after 32 s.
+2. **Nor did any of `h5` but its backlog,** of which the last such was due 23 s after the heal. **The backlog took about 40 s, for a target of 35.** Payloads that were due in each 5 s from the heal on waited 24.5, 20.4, 18.4, 15.7, 12.7, 9.8, 7.0, 4.0, 1.8 and 1.3 s in the mean. The first 30 s carried 51 MB/s, from 54 at `d5860500`. Small posts were back to normal after 15 s. We did not separate which of the fixes for shares costs that.
