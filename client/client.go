@@ -7,6 +7,8 @@
 //
 // It stays with the node that last answered. If a request has waited half a second, it compares
 // that node's status with the others', and also asks one of those if its own is frozen or falls behind.
+// It also asks another if its node has not saved this post in 3 s, or any in 2 s, though blocks have room, or neither this
+// post nor an earlier one in 8 s.
 // No post is sent twice for a slow chain while the node is saving others. Share one Client among all of a program's requests.
 //
 // Two things cannot be proved, and are taken on the nodes' word: that an answer

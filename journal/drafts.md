@@ -127,3 +127,5 @@ Killing validators did no harm in either pair. The followers may do a little, bu
 Signed posts make it worse, with two to four times as many spreads. A sequencer signs each retry anew, which may make it a new post to the validators, and the signed backlog also grew deeper, to 260 blobs against 150. We did not test which of these matters.
 
 An earlier run of 140 nodes had recovered in 55 s, and none of these did. They differ at least in their VMs and in their driver, and we do not know which difference decides.
+
+A node that judges an `order.json` trusts no draft's date that is over an hour after the kept block's.

@@ -42,3 +42,10 @@ In one file, replaced whole, which exists only once the chain has a second chart
 
 A damaged file is an error, since going on without it would silently trust retired keys again. A failed write is a warning, since no answer of that run depends on it.
 Package `client` writes no file unless it is given a path.
+
+## When a key is erased
+
+A node erases a retired key only once it has caught up, and its own last block names the charter that retired the key. It waits for any earlier, longer window too, and while it is being added again with that key.
+A removed validator that never rotated makes its next key as soon as it has left, and uses that from its first start after the erasure.
+
+A home needs no `node.key` once `keys/` has its network key. If it lacks the charter that names that key, it fetches it from its contacts, for which a node with a signer does need `node.key`.

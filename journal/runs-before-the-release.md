@@ -69,6 +69,22 @@ A healthy small post waited 0.61 to 0.66 in the mean. The region was at the tip 
 
 **Large reads miss their limit here:** up to 3.0 s for a batch and 5.8 s for a payload. The reader stays in the poster's region and asks a node of another, so those times include the transfer between regions.
 
+## Harbor among 120 validators, at the release
+
+On such machines, with 20 followers, `eb700bd9` played `a2` for 62 s with seeds 1 to 3, and `a3dead`, `a4` and `a5` once each for 22, 32 and 47 s. Each figure is of the worst window of its kind in a run, beside the looser targets of that release.
+
+| With 20 followers | Targets | Small | Batch | Payload |
+|---|---|---|---|---|
+| Healthy | 1, 1.5, 3 | 0.97, **1.02**, **1.12** | 1.30, 1.19, **1.60** | 1.92, 1.66, 2.25 |
+| Healthy, before the three faults below | 1, 1.5, 3 | **1.16**, 0.93, 0.94 | 1.28, 1.05, 1.24 | 1.44, 1.68, 1.53 |
+| The worst of three kinds of burst | 2, 5, 6 | 1.33, 1.50, 1.66 | 3.15, 3.35, 2.92 | 3.08, 4.25, 4.43 |
+| The 6 s after 39 validators die | 2.5, 3, 6 | **2.56** | **3.34** | 3.48 |
+| While they stay dead | 1.5, 2.5, 4 | 1.10 | 1.35 | 1.86 |
+| Proposers freeze, which cost no round | 2.5, 3, 6 | 0.92 | 1.00 | 2.24 |
+| A region goes silent | 4, 5, 8 | 1.80 | 2.18 | 4.84 |
+
+With 20 followers, a read in another region took at most 0.72 s, and the silent region was at the tip 11.9 s after its 15 s away.
+
 ## Saturated with full blobs
 
 On one machine. The three emulated networks ran at once, at `e43e02ed`, and `b930fe78` ran on an earlier occasion. The last two rows are of `9e51a948`, in turn with `b930fe78`.

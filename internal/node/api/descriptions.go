@@ -41,7 +41,7 @@ After the size, a record then has its epoch and its number, and an opening its e
 Take Barge-Time from a block that you have verified, or a Byzantine node could have you sign a post that is valid much later.
 A signature lasts a minute, or half the chain's first retry window if that is less, but at least 10 s and four block intervals.
 One that has expired, or is over half that long ahead, gets 400 with the chain's elapsed_ms. One that is about to expire while
-the post waits gets 503. In both cases, sign again.
+the post waits gets 503, and in a backlog so does that of a post of over 32 KiB at half its life. In both cases, sign again.
 
 Barge-First-Try keeps a Byzantine validator from overstating a post's age. Send 0 for a first try, and otherwise the milliseconds since then.
 If you have known the block of Barge-Time for over 1.25 block intervals, subtract the excess. Leave it out if you may have forgotten an earlier try.`
@@ -79,7 +79,7 @@ also if another post got them in first. A batch that is larger than the token's 
 	"postPayload": `The node cuts the body into pieces, and posts them and a manifest. The commitment and the height are the manifest's, and the payload expires with its oldest piece.
 Nothing leaves the node until the whole body has arrived, and it stops if the client hangs up. It answers 503 if it has no room for a piece in 30 s, and 504 if a piece is not committed in 30 s.
 
-A payload that the chain cannot carry within one retry window gets 413.
+A payload that the chain cannot carry within one retry window gets 413. With large blocks, a node that has just refused a namespace for lack of room answers its new payloads with 429 for one block.
 A retry gets the same answer while the oldest piece is inside the retry window. After that the piece is committed again, and the payload can get a second commitment. Both stay valid.`,
 
 	"postManifest": `Cut the payload into pieces of 128 KiB. Fill a piece of under 32 bytes with zeros, and XOR the mask, which is the payload's SHA-256, into the first 32 bytes of each.
@@ -89,7 +89,9 @@ Post the pieces in batches of up to four, and the manifest together with the las
 
 Validators commit it only if every piece is in its namespace, in the same block or in the retry window before it. Blocks and lists then mark it as a manifest.
 The salt is 0, unless an earlier copy of the manifest refers to pieces that have since been committed again.
-It is then the first 8 bytes of the hash of the last piece's block, with the lowest bit set. While that one is a repeat, the one without gets 409.`,
+It is then the first 8 bytes of the hash of the last piece's block, with the lowest bit set. While that one is a repeat, the one without gets 409. A manifest that misstates its pieces' size gets 400.
+
+The mask keeps a piece from being shared with an older payload, which would expire sooner. With large blocks, start at most 128 MiB of a namespace's payloads at a time, or 224 MiB while each takes under 5 s, as the Go client does.`,
 
 	"listBlobs": `Both heights are included. A page holds whole blocks: at most 1,000 receipts, without their paths, or one block that has more. Nothing is left out up to "through".
 If the answer has "next", ask again from there. A "to" that the node has not reached gets 503, and never a shorter list. "manifests" has the commitments of the payloads on the page.`,

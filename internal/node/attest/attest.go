@@ -6,6 +6,9 @@
 //  3. A follower asks its upstream, and verifies the copy only when that is first read.
 //  4. A node copies what it lacks of older blocks by pages. If a client asks for one that nobody has, it is signed anew.
 //
+// A proposer whose sum is invalid finds the false signatures by bisection. About eight validators verify a sum again, and a
+// step lasts half a second. An archive verifies every copy at once.
+//
 // All of that is one mechanism, the want: a height whose attestation this node is trying to get.
 //
 //	attest.go   which heights are wanted

@@ -13,6 +13,15 @@
 //	followers.json    the followers that a validator has lately heard from; data/ and the store have copies
 //	revoked.bin       the last registry that has shown it a new revocation; revoked-HASH.bin has any that this lacks
 //
+// These are outside data/ too. Each is followed by what its loss costs:
+//
+//	endorsements/, addresses.json  endorsements and the peers' addresses; they are fetched again, as charters and revocations are
+//	endorsed-*.json                the orders that the home's keys have endorsed; the node goes by order.json alone
+//	follower-contact.json          a removed validator's next key; it is written again while the old key is in use
+//	forwards.json                  links from old keys to the new one; peers that know only an old key need another contact
+//	readiness.json                 when a retired key last offered to validate again; it may be erased while a proposal needs it
+//	ages.json                      when blocks arrived; expired blobs are served for some hours longer
+//
 // A home names nothing outside itself, so it can be copied to another machine.
 package home
 

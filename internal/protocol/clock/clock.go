@@ -5,6 +5,8 @@
 // clock when it starts, and from then on counts it with the monotonic one. It
 // follows small corrections of the wall clock gradually, and a step only once
 // that has lasted. journal/clocks.md compares this with other designs.
+//
+// A drift is followed up to 1%. A step must last as long as the node had run before it, between 10 s and an hour.
 package clock
 
 import (

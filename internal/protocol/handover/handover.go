@@ -11,6 +11,10 @@
 //	orders.go    fetching those of the branch that an order keeps
 //	proposals.go fetching the open proposals that the node has missed
 //	waiting.go   the clients that outlast a replica
+//
+// Suppose that all validators are replaced while a follower is down. It returns and asks the old ones, who know of no later block.
+// But their last block names the next charter, so the follower answers 503, and no false 404, until it reaches a new validator. Old
+// blocks are proved by hash links from current ones, and skip links at multiples of 128 and 65,536 heights keep that path short.
 package handover
 
 import (

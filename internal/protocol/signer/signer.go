@@ -8,6 +8,10 @@
 //
 // A node gets its Signer from a [Vault], once for each charter. The keys and the record are either in the node's
 // own process, with a [Keeper], or in that of barge signer, whose [Server] checks all that a [Remote] asks of it.
+//
+// A [Server] refuses to sign twice for one position, against its lock or the blocks that an order keeps, at a height that no commit
+// leads to, in an era that the operator has not ordered, or with a retired key. It signs no claim that the chain is shorter than it
+// has seen, and no attestation without a commit certificate. If its home is put back without a reboot, it keeps to its mark.
 package signer
 
 import (

@@ -37,7 +37,7 @@ type Start struct {
 
 // wait holds back a validator whose start is not proved. Its whole machine may have been put back, and so may any
 // number of others, so a quorum's answers are not enough. Until the wait ends it signs only opens and passes.
-// docs/signing.md has the argument.
+// The package's comment has the argument.
 type wait struct {
 	nonce    uint64    // of the start; zero if nothing is awaited
 	excused  chain.Set // by the operator

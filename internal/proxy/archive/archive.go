@@ -14,6 +14,13 @@
 // CHAIN/NAMESPACE/blobs/abc/abc… is a loose blob, named by its SHA-256. Earlier releases stored each so; see [Archive.KeepLoose].
 //
 // CHAIN/NAMESPACE/absent/COMMITMENT has an [Absence], which the genesis cannot bear out.
+//
+// A pack has up to 8 MiB, and is written once. Reading a blob takes one get, and each block in which the proxy posts costs further
+// requests. If a server's ETags are not MD5 sums, each put is read back.
+//
+// A height is a gap unless every route can read it. The check reads back what the nodes still have three times in each retention
+// window, and each time as many older heights. After an order, or if the archive or the checkpoint is a copy, it reads everything,
+// newest first.
 package archive
 
 import (

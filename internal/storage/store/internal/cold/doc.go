@@ -25,6 +25,7 @@
 //	at another path   taken only if it has every file, and is missing from its own path or is the same folder
 //
 // A file has one home. A move copies it, syncs the copy, reads that back, marks it, and only then removes the source.
+// Older blocks that the store fetches are written there directly.
 // If a crash leaves both, the one in blobs/ counts, and the other is set aside unless it has the same bytes.
 // What is set aside, and every folder that no store uses, is only read: see [Folders.Aside].
 //
