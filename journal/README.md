@@ -129,6 +129,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [lost-packets.md](lost-packets.md) | What does loss cost when every vote is needed? |
 | [uplink.md](uplink.md) | How is sync kept from filling the link that votes need? |
 | [cost-of-fixes.md](cost-of-fixes.md) | What do the fixes of bugs cost a healthy chain? |
+| [costs-of-the-fixes.md](costs-of-the-fixes.md) | What do the fixes from bug 10101 on cost in speed and availability? |
 | [unlanded/](unlanded/README.md) | Which work for speed was built and measured, but not released? |
 | **Operating** | |
 | [attestations.md](attestations.md) | How can a contract on Ethereum check that a blob was saved, and settle a dispute of Nitro? |
