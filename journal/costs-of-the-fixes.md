@@ -3,7 +3,7 @@
 This page gathers the largest costs that [the bugs' files](bugs/README.md) name. Most fixes cost nothing, or a small file, a request or an `fsync` on a rare path. The figures are those files' own, and a row without a figure was not measured.
 [Two](price-of-the-fixes.md) [earlier](cost-of-fixes.md) pages cover the fixes before these.
 
-**Speed is about as it was on the paths that were timed, and availability after a disaster is lower.** Where a node used to guess, and could fork the chain or answer wrongly, it now waits. The sum on a healthy chain is not on this page: [BENCHMARKS.md](../BENCHMARKS.md) names the commit of each of its runs.
+**The main price is availability after a disaster.** Where a node used to guess, and could fork the chain or answer wrongly, it now waits. The sum on a healthy chain is not on this page: [BENCHMARKS.md](../BENCHMARKS.md) names the commit of each of its runs.
 
 ## The chain waits for the operator more often
 
