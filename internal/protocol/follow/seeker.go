@@ -8,6 +8,8 @@
 // It replaces all three at once if the headers show that all are absent, or if a block with room omits a post that they have had for
 // a second.
 //
+// A sequencer needs a prompt 503 in an outage, and a slow chain must not cause one. So every heartbeat says whether its sender is
+// cut off, which a validator is after 2.5 s without a commit and without hearing from a quorum. Keepalives count.
 // A follower is cut off after 2.5 s without a commit and without a good heartbeat from a validator or its upstream. If a gateway
 // contradicts them, it takes posts for some seconds more while it seeks another upstream. Heartbeats list the followers that they
 // have passed through, so a ring of followers cannot keep reassuring itself.

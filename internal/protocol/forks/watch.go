@@ -16,6 +16,9 @@
 // Nodes keep each signed order that they have gone by, and also a void charter's announcement: the abandoned blocks cannot be read
 // without it, and a later order may return to them.
 //
+// Two charters' quorums need share no member, so both branches could run. A validator therefore waits until a quorum of each
+// charter that could go on has shown it the order.
+//
 // An order's file carries the announcements of its branch, and an annex with a second signature, which lists the charters and orders
 // that it undoes. A validator that gets the order without all of that does not begin the era, and a node or a client fetches what it
 // lacks. A peer that awaits a later, unknown charter does not count as having the order.
