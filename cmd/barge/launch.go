@@ -62,8 +62,9 @@ func genesisCommand() *cobra.Command {
 		Long: `Genesis reads each validator's contact.json, and writes genesis.json and
 contacts.json into a folder. Both are public: send the folder to every validator,
 who runs 'barge join'. The operator's key admits followers and registers
-namespaces. It is made if it does not exist. Unless --commons or the file of
---registry opens the commons, the chain takes posts only to registered namespaces.`,
+namespaces. It is made if it does not exist, and listed in a .gitignore beside it.
+Unless --commons or the file of --registry opens the commons, the chain takes
+posts only to registered namespaces.`,
 		Example: "  barge genesis --dir charter --chain-id tidewater --operator-key operator.key contacts/*.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, files []string) error {

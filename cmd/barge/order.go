@@ -38,7 +38,8 @@ func orderCommand() *cobra.Command {
 		Short:   "Write an order that settles a fork or gives up blocks",
 		Long: `Order writes an order that keeps the blocks of some stopped nodes, through the
 highest one, and GIVES UP EVERY OTHER BLOCK. It derives the heights and the era
-from their stores. Read "A fork" or "Giving up blocks" in docs/recovery.md first.
+from their stores, which it only reads.
+Read "A fork" or "Giving up blocks" in docs/recovery.md first.
 
 Copy the result to each validator's home as order.json, and start them. Nodes
 pass a signed order on, and store it. Without --operator-key the result is a
