@@ -31,7 +31,7 @@ This page gathers the largest costs that [the bugs' files](bugs/README.md) name.
 | [10301](bugs/resume-refused-the-last-receipt-after-a-power-cut.md) | A follower's blocks come 3 s late | The median wait rose by 7, 52 and 55 ms in the simulator, with `fsync`s of 1, 8 and 30 ms. At a prompt follower it rose by 0, 0 and 12 ms |
 | [10802](bugs/a-flood-at-a-follower-holds-up-posts-within-their-shares.md), [13200](bugs/a-flood-at-many-followers-throttles-them.md) | A burst comes through one idle follower | It waits a round trip for credit after its second full blob. Tiny posts with far gateways take a block or two to reach their full rate |
 | [13451](bugs/a-flood-took-the-slots-of-posts-that-were-being-checked.md) | A post's signature is being checked | Its block can wait, at most as long as it would for bytes |
-| [12907](bugs/empty-blocks-passed-over-an-outages-small-posts.md) | After an outage, with shares | The backlog may last some seconds longer. The outage among 520 nodes was measured before this fix |
+| [12907](bugs/empty-blocks-passed-over-an-outages-small-posts.md) | After an outage, with shares | The backlog may last some seconds longer. From 35 s after an outage among 520 nodes, the longest payload took 3.32 s at `d5860500` and 5.68 s at `77f044cd`, in one run each and with all other fixes between them |
 | [12000](bugs/a-follower-gave-receipts-from-given-up-blocks.md) | A node's clock or its blocks are over 7.5 s off | A receipt waits for a quorum's word |
 | [12002](bugs/a-lying-node-passed-a-record-off-as-a-plain-blob.md) | The registry has changed | A client's first receipts take one more request |
 | [10701](bugs/later-records-keep-the-due-one-out-of-a-proxy.md) | A proxy is short of room | A later record is sent away, and uploaded again |
