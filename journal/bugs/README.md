@@ -1205,3 +1205,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13262](a-retired-contact-made-a-keepers-search-last.md) | A retired contact made a keeper's search last | fixed |
 | [13362](overlooked-validators-stayed-mute-below-a-pending-charter.md) | Overlooked validators stayed mute below a pending charter | fixed |
 | [13451](a-flood-took-the-slots-of-posts-that-were-being-checked.md) | A flood took the slots of posts that were being checked | fixed |
+| [13263](a-fill-hid-a-lost-shelf-from-the-survey.md) | A write just after a start hid a lost file from the survey | fixed |

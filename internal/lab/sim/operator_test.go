@@ -183,10 +183,10 @@ func (c *custodian) saysWhole(n *node) bool {
 	return n.up() && n.process.replica != nil && n.process.replica.Wholeness().IsWhole()
 }
 
-// isTrusted reports whether a node is live with all blocks that have blobs, and knows of all that has been done to it.
+// isTrusted reports whether a node is live at the very tip, and knows of all that has been done to it.
 func (c *custodian) isTrusted(n *node) bool {
 	h := c.copies[n.id]
-	return n.up() && h.checked == n.process && len(h.unread) == 0 && n.tip() >= c.quietFrom && n.isIn(replica.Live)
+	return n.up() && h.checked == n.process && len(h.unread) == 0 && n.tip() >= max(c.quietFrom, c.witness.height) && n.isIn(replica.Live)
 }
 
 // checkAlone reads a copy of the durable disks first, since a failed read would tell the node of its damage.

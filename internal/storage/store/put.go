@@ -49,6 +49,7 @@ func (s *Store) Put(blocks ...chain.Block) error {
 		}
 		offers = append(offers, &offer{height: b.Header().Height, header: b.Header(), certificate: b.Certificate(), blobs: b.Blobs()})
 	}
+	s.finishSurvey()
 	if err := s.withCold(func() error { return s.shelveSkipped(offers) }); err != nil {
 		return err
 	}
@@ -97,6 +98,9 @@ func (s *Store) PutSome(height uint64, h *chain.Header, blobs []chain.Blob) (Out
 	o := &offer{height: height, header: h, blobs: blobs}
 	if h != nil && h.Height != height {
 		o.header = nil
+	}
+	if height <= s.Bounds().Tip.Height {
+		s.finishSurvey()
 	}
 	if err := s.withCold(func() error { return s.put([]*offer{o}) }); err != nil {
 		return Outcome{}, err

@@ -56,6 +56,14 @@ func (s *Store) Survey(from uint64) (damaged []Span, next uint64, err error) {
 	return spansOf(s.Damage().Within(heights)), next, nil
 }
 
+// finishSurvey must come before a write below the tip, which can give a missing or short file its length before the first survey has seen it.
+// A failure does not hold the write up, since that may cure it.
+func (s *Store) finishSurvey() {
+	for from := s.unsurveyed.Load(); from > 0 && s.unsurveyed.Load() > 0; {
+		_, from, _ = s.Survey(max(from, s.unsurveyed.Load()))
+	}
+}
+
 // survey compares the lengths of files with what the index says is in them.
 type survey struct {
 	store     *Store

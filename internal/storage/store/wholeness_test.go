@@ -192,3 +192,25 @@ func TestASecondBaseFailsNoWriteOfAnOwedBlock(t *testing.T) {
 		t.Errorf("with the debt %+v it finds the block's place (%t): %v", s.Bounds().Debt, own != nil, err)
 	}
 }
+
+func TestAWriteBeforeTheFirstSurveyHidesNoLostFile(t *testing.T) {
+	for name, write := range map[string]func(*Store, chain.Block) error{
+		"a block": func(s *Store, b chain.Block) error { return s.Put(b) },
+		"blobs": func(s *Store, b chain.Block) error {
+			return errorOf(s.PutSome(b.Header().Height, b.Header(), b.Blobs()))
+		},
+	} {
+		c, fs := newHistory(1), vfs.NewMem()
+		for range 3 {
+			c.add(0, c.blob(100))
+		}
+		s := c.open(t, fs, archive)
+		c.jumpTo(t, s, 60)
+		ok(t, s.Put(c.blocks[1]))
+		ok(t, errors.Join(fs.Remove(s.segments.Path(placesOf(t, s, 1)[0].Segment)), s.Close()))
+		s = c.open(t, fs, archive)
+		if ok(t, write(s, c.blocks[3])); !slices.Contains(surveyed(t, s), 1) {
+			t.Errorf("after a write of %s, the lost block is not on record", name)
+		}
+	}
+}

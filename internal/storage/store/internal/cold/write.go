@@ -100,6 +100,9 @@ func (d *disk) write(h home, n uint64, pieces []Piece) error {
 		return d.offline(errors.New("its folder has not been seen there"))
 	}
 	grows, err := d.willGrow(h, n, pieces)
+	if grows && !h.unmade && !now.measured { // It may have been cut short.
+		return d.offline(errMissing)
+	}
 	if err == nil && (grows || !now.renewed) {
 		err = d.renew(a)
 	}
