@@ -237,7 +237,7 @@ func TestASurveyThatFailsIsTriedAgainAndCountsUntilItSucceeds(t *testing.T) {
 	}
 	if err == nil {
 		env.Store, err = store.Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if refusals > 0 && op.Kind == errorfs.OpStat && strings.HasSuffix(op.Path, ".seg") {
+			if op.Kind == errorfs.OpStat && strings.HasSuffix(op.Path, ".seg") && refusals > 0 { // The index calls this from its own goroutines.
 				refusals--
 				return syscall.ENOMEM
 			}
