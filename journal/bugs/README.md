@@ -1206,3 +1206,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13362](overlooked-validators-stayed-mute-below-a-pending-charter.md) | Overlooked validators stayed mute below a pending charter | fixed |
 | [13451](a-flood-took-the-slots-of-posts-that-were-being-checked.md) | A flood took the slots of posts that were being checked | fixed |
 | [13263](a-fill-hid-a-lost-shelf-from-the-survey.md) | A write just after a start hid a lost file from the survey | fixed |
+| [13209](a-mute-node-costs-eight-seconds-after-a-lost-round.md) | A mute node costs a post 8 s after a lost round | open |
+| [13210](followers-that-beg-keep-an-honest-one-behind.md) | Followers that beg keep an honest one behind | open |
+| [13208](a-given-post-can-be-passed-over-by-four-blocks.md) | A given post within its share can be passed over by four blocks | open |
+| [13211](a-floods-first-seconds-can-throttle-a-follower.md) | A flood's first seconds can throttle an honest follower | open |

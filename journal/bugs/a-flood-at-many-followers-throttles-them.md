@@ -28,4 +28,4 @@
 
 **Cost.** Two more numbers on the wire, and an answer to about each full blob with default blocks. A burst in the commons through an idle follower waits one round trip to its gateway after its second full blob. Liars get no more in the long run, but can save up credit, by calculation about 60 MB among all of them.
 
-**What is left.** If well over 32 followers begin at one gateway in the same second, or many begin with large batches, their first posts exceed the surplus, and some wait once.
+**What is left.** [13211](a-floods-first-seconds-can-throttle-a-follower.md).

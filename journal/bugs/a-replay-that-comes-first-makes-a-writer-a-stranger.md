@@ -10,3 +10,5 @@
 **Cause.** One request at a time counts as the writer's for each signature (A4).
 
 **No fix for today's signatures.** The two requests have the same bytes, so the node cannot tell which is the writer's. [A second signature](../signed-posts.md#replays-at-the-api) over the node's key would, for clients that send one. That was not tried.
+
+**Why it stays.** That signature would be a new capability of the API and of every client, and no fix for those that exist. The writer's request is still served, and its first node still has the post.

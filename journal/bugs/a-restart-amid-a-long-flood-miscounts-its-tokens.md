@@ -12,3 +12,5 @@
 **Fix.** We tried to begin with an empty bucket for the commons if the oldest header is full. It still failed 10 of the test's 15 cases: the recalled blocks are equally full wherever the cycle stands. The store could keep the buckets with its tip, which changes the format and would not serve a node that has jumped.
 
 **Cost.** None yet.
+
+**Why it stays.** All nodes agree only if the buckets are in the headers, which changes the chain's rules, or if all forget them at fixed heights. That would miscount up to a block of tokens at every node each time, where now one node does so once.

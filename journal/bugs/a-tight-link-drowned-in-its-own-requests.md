@@ -37,3 +37,5 @@ With the second form of declining, `TestARegionReturnsOverLossyLinks` took 12.1 
 **What is left.** In its own turns it still gets many blobs twice, as stripes and whole. In one trace it then lacked one row, which three peers that had moved on did not send, and its sync replies took up to 3 s.
 
 **Cost.** A validator whose link is full, and which really lacks a row, pulls it up to 0.9 s later, and syncs it up to 1.5 intervals later. Chains with larger blocks than the default are not affected.
+
+**Why it stays.** Five of the 40 seeds fail at `77f044cd`. Over twenty further mixes differed by no more than chance, and the manual asks for a link of four times the chain's rate.

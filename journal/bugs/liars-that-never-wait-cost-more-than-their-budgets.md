@@ -17,3 +17,5 @@ More than doubling the price of a keepalive was tried too, and showed no gain: 8
 A price for that is untried. Honest validators send their votes alone too, so their guarantee would have to grow by as much, and liars have the same one. Honest peers with many small posts would get less from the surplus.
 
 **Cost.** That of the other bug.
+
+**Why it stays.** A price for waking up would be paid by honest votes too, and the guarantee that covers those is the liars' as well. So it would move the documented 5% and not their cost. Only reading all small frames on a tick would lower that, and would delay every vote by it.

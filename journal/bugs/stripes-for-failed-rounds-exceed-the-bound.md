@@ -10,3 +10,5 @@
 **A wrong fix.** `17df6296` gave the bound a term for such stripes. That only raised the limit, and was taken back.
 
 **A failed attempt.** An ingress validator sent a region each blob's stripes only once for a height. Seed 7007220 failed with the very same bytes. There all 116 repeats come from a second ingress validator. For the one blob that we followed, the receiver had itself asked both, for stripes and then for the whole, before any answer came.
+
+**Why it stays.** At `77f044cd` neither seed shows it, but nothing was aimed at it, so they have most likely taken other paths. To ask only one ingress validator at a time would let a lying one hold up a post for a whole request.

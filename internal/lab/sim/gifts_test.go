@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
@@ -124,6 +125,36 @@ func TestAFloodThatIsDealtAheadLeavesRoomForSmallPosts(t *testing.T) {
 		r.postSteadily(time.Second/40, func(post int) *node { return w.nodes[post%len(w.nodes)] })
 		w.run(length)
 		r.promised(began).check(t)
+	})
+}
+
+// As above, but the rollup posts full blobs, at half of its share.
+func TestAFloodThatIsDealtAheadLeavesRoomForFullBlobs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	const length = 25 * time.Second
+	s := onAWideChain(1, 7, 2)
+	s.maxBlobs, s.blockBytes, s.latency, s.bandwidth, s.retention, s.sharesDisks = 4096, 8<<20, 20*time.Millisecond, 125_000_000, 10*time.Minute, true
+	s.registered = []chain.Registration{{Name: modestNamespace, Writers: []chain.PublicKey{modestWriter.Public()}, Share: 20 * chain.BlobPerSecond}}
+	stage(t, s, func(w *world) {
+		w.clients.quiet = true
+		for _, n := range w.validators() {
+			n.syncTime = 100 * time.Millisecond
+		}
+		w.run(5 * time.Second)
+		w.floodWithPieces(length, 200, w.nodes[7], w.nodes[7], w.nodes[1], w.nodes[8], w.nodes[6])
+		w.run(5 * time.Second)
+		r, began := newRollup(newCrowd(w, length-5*time.Second), modestWriter, modestNamespace), w.now
+		r.size = chain.MaxBlobSize
+		r.postSteadily(time.Second/10, func(post int) *node { return w.nodes[[]int{7, 7, 8, 1}[post%4]] })
+		w.run(length)
+		if v := r.promised(began); v.worst == 4 && v.refusals == 0 {
+			known.Sometimes(t, 13208, "passed over").Errorf("%v", v)
+		} else {
+			v.check(t)
+		}
 	})
 }
 

@@ -244,6 +244,15 @@ func TestAFollowerAmongNineThatBegKeepsUpIfTheUplinksCanCarryThemAll(t *testing.
 	})
 }
 
+func TestAFollowerAmongNineThatBegKeepsUpAtTheFullLoad(t *testing.T) {
+	inARegion(t, 3, func(y *region) {
+		y.lie(9, "false hunger", "withheld feed")
+		if behind := y.watch("nine beg", 6*time.Second).behind; behind > 0 {
+			known.Sometimes(t, 13210, "is behind").Errorf("the honest follower is behind for %v", behind)
+		}
+	})
+}
+
 // A liar fills half of each neighbour's link with one true slice of the block that the neighbour awaits.
 func TestARepeatedSliceIsNoProgress(t *testing.T) {
 	inARegion(t, 3, func(y *region) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 )
 
@@ -192,6 +193,17 @@ func TestTenTimesTheCapacity(t *testing.T) {
 	}
 }
 
+// Many followers begin at once, and some relay the posts of others.
+func TestAFloodThatBeginsAtFortyFollowersThrottlesNone(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	c := corner{shapes[1], chain.Steady, 4, 40, true}
+	result := play(c.scenario(), nil, func(w *world) { c.play(t, w, 2*sweepWindow) })
+	known.Sometimes(t, 13211, "which is honest, at a").Check(result.Err)
+}
+
 // sweepWindow is the time in which a flooded chain must save half of what it can.
 const sweepWindow = 10 * time.Second
 
@@ -220,6 +232,7 @@ func (c corner) play(t *testing.T, w *world, length time.Duration) {
 	r := newRollup(newCrowd(w, length), modestWriter, modestNamespace)
 	r.postSteadily(max(time.Second, 4*time.Second/time.Duration(c.maxBlobs)), d.inTurn)
 	var saved []int
+	mostHeld := c.watchMemory(w, alive)
 	for w.now < d.until && !w.isOver() {
 		from, blobs := w.witness.height, 0
 		w.run(sweepWindow)
@@ -227,6 +240,9 @@ func (c corner) play(t *testing.T, w *world, length time.Duration) {
 			blobs += len(w.witness.headers[height].Blobs)
 		}
 		saved = append(saved, blobs)
+	}
+	if w.isOver() {
+		return
 	}
 	w.await(apiPatience+w.chain.PostLifetime(), func() error {
 		return unless(!slices.ContainsFunc(alive, func(n *node) bool { return n.process.replica.Status().Memory.PendingBlobs > 0 }), "the backlog is still there")
@@ -237,8 +253,8 @@ func (c corner) play(t *testing.T, w *world, length time.Duration) {
 	}
 	after := d.probe()
 
-	t.Logf("%d to %d blobs in %v, of %d; answers %v; drained in %.0f s; waits of %.1f s before and %.1f s after; honest peers waited %d times",
-		slices.Min(saved), slices.Max(saved), sweepWindow, c.capacity()*int(sweepWindow/time.Second), d.answers, drained.Seconds(), before.Seconds(), after.Seconds(), w.coverage["honest peer over its budget"])
+	t.Logf("%d to %d blobs in %v, of %d; answers %v; drained in %.0f s; waits of %.1f s before and %.1f s after; honest peers waited %d times; a node held %d MiB",
+		slices.Min(saved), slices.Max(saved), sweepWindow, c.capacity()*int(sweepWindow/time.Second), d.answers, drained.Seconds(), before.Seconds(), after.Seconds(), w.coverage["honest peer over its budget"], *mostHeld>>20)
 	r.promised(began).check(t)
 	if 2*slices.Min(saved) < c.capacity()*int(sweepWindow/time.Second) {
 		t.Errorf("too few blobs were saved: %v", saved)
@@ -246,7 +262,23 @@ func (c corner) play(t *testing.T, w *world, length time.Duration) {
 	if d.answers["stalled"] > 0 {
 		t.Error("a chain that was only busy was taken for stalled")
 	}
+	if waiting, uncommitted := 448<<20, max(256<<20, 4*c.blockBytes); *mostHeld > waiting+uncommitted {
+		t.Error("a node has held more than its limits allow")
+	}
 	if after > before+2*w.interval {
 		t.Error("waits have not returned to normal")
 	}
+}
+
+// watchMemory keeps the most bytes of posts and rows that any of some nodes holds.
+func (c corner) watchMemory(w *world, nodes []*node) (most *int) {
+	most = new(int)
+	w.every(w.diceFor(32), time.Second/2, func() bool {
+		for _, n := range nodes {
+			held := n.process.replica.Status().Memory
+			*most = max(*most, held.StreamBytes+held.PendingBlobs*c.blobSize)
+		}
+		return true
+	})
+	return most
 }
