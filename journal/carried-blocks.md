@@ -25,6 +25,7 @@ The order itself still names the last commit, so its format, the contracts and t
 
 ## What else had to change
 
-- A certificate cannot be of an earlier round than its header. So validators pass in the rounds before the header's own.
+- A certificate cannot be of an earlier round than its header. So validators skip to the round before the header's own, and pass there.
+- A validator's head counts the carried block, so that no quorum denies it.
 - An era's first block adds the whole step of `elapsed`, so that no given-up post becomes valid again. A carried block has its old date, so the second block does too.
 - An overlooked node may have the same block with its old certificate, which clients refuse. It took the new commit for proof that all its blocks were kept. Now a node whose tip is above the order's block, and from before the order, counts as holding given-up blocks until it is rewound.

@@ -64,7 +64,7 @@ Three forks were left that took only printed commands: homes rebuilt by hand bes
 
 A recovery needs no flag where the validator cannot have voted in the era: after an order that was made since the loss, and at a launch. The same rule holds for a lock whose blobs are lost, since with `--lost` its release can replace a decided block. `validator/trust.go` has it.
 
-**Cost.** One lost record beside one dead validator of four, or a lock whose blobs all have lost, now takes an order: every node is stopped, and the era waits 15 s. A script that ran `barge recover` where a status said so must make that order, or add `--force`. One restored validator beside a live chain, a reboot and a launch are as before. The older tests of recoveries all force them, and so still check what the flag does.
+**Cost.** One lost record beside one dead validator of four, or a lock whose blobs all have lost, now takes an order: every node is stopped, and the era waits 15 s. A script that ran `barge recover` where a status said so must make that order, or add `--force`. One restored validator beside a live chain, a reboot and a launch are as before. The older tests of recoveries force them where a status asks for an order, and so still check what the flag does.
 
 ## An order whose later validators are destroyed
 

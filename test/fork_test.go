@@ -232,15 +232,15 @@ func restoreHomes(n *harness.Network, backups map[*devnet.Process]string) {
 	}
 }
 
-// recoverUntil recovers each validator whose status says that the quorum needs it, by force unless that asks for it, until all nodes have reached a height.
+// recoverUntil recovers each validator whose status says that the quorum needs it, by force only in the place of a signed order, until all nodes have reached a height.
 func recoverUntil(t *testing.T, n *harness.Network, height uint64) { recoverAt(t, n, height, n.All) }
 
 // recoverAt is recoverUntil for a network in which only some nodes can reach that height, or whose operator takes further steps.
 func recoverAt(t *testing.T, n *harness.Network, height uint64, nodes devnet.Fleet, further ...func(*testing.T, *harness.Network)) {
 	n.Eventually("the chain goes on", func() error {
 		for _, p := range n.Validators {
-			if reason := n.Status(p).Reason; strings.Contains(reason, "Lost signing records") {
-				isForced := !strings.Contains(reason, "run barge recover:")
+			if s := n.Status(p); strings.Contains(s.Reason, "Lost signing records") {
+				isForced := !strings.Contains(s.Reason, "run barge recover:") && !s.Order.IsSigned()
 				out, err := harness.Barge(t, "recover", "--home", string(p.Dir), fmt.Sprint("--force=", isForced))
 				t.Log(out, err) // The chain may have moved meanwhile.
 			}

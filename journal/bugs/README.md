@@ -1210,3 +1210,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13210](followers-that-beg-keep-an-honest-one-behind.md) | Followers that beg keep an honest one behind | open |
 | [13208](a-given-post-can-be-passed-over-by-four-blocks.md) | A given post within its share can be passed over by four blocks | open |
 | [13211](a-floods-first-seconds-can-throttle-a-follower.md) | A flood's first seconds can throttle an honest follower | open |
+| [13363](homes-rebuilt-by-hand-began-an-era-again.md) | Homes that were rebuilt by hand began an era again | fixed |
+| [13364](a-quorum-denied-a-carried-block.md) | A quorum denied a block that an order carried over | fixed |
+| [13365](a-carried-block-of-a-late-round-halted-its-era.md) | A carried block of a late round halted its era | fixed |

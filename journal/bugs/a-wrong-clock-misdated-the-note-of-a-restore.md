@@ -19,6 +19,6 @@
 
 **Cost.** In the last two cases the chain can need a second order.
 
-**What is left.** A slow clock does not show if the machine is rebooted before the node's first start, or if the clock stays slow by more than the order's age. Nor does a draft that was dated ahead, once its date has come.
+**What is left.** A slow clock does not show if the machine is rebooted before the node's first start, or if the clock stays slow by more than the order's age. Nor does a draft that was dated ahead, once its date has come. And a first start on a slow clock, without the last order, lowers a note that was right, which only a start in the same boot undoes.
 
 **Weighed, and not built.** Each note could have a random number, which an order must name to end it. That needs no clock. But every restored validator and signer would have to write a draft, and an order from a follower's blocks alone would no longer start the chain. It is the fix that is left to try.

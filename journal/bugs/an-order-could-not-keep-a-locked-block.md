@@ -13,4 +13,4 @@
 
 **Cost.** The era waits for a validator that has the blobs. If that one is lost too, a second order gives the block up. A node that has the block's old commit must be rewound like any other with given-up blocks.
 
-**What is left.** A block with a change of the registry or the charter is still given up, and named. Such a change is signed for one era, and a charter's link is checked against the era of its certificate, so the same header cannot be committed in another.
+**What is left.** A block with a change of the registry or the charter is still given up, and named. Such a change is signed for one era, and a charter's link is checked against the era of its certificate, so the same header cannot be committed in another. So is a lock whose holder has lost the block below it, since a draft carries only a child of its own tip.

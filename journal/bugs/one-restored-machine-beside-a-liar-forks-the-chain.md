@@ -3,7 +3,7 @@
 - **Bug:** 5003
 - **State:** partly fixed
 - **Found by:** a comparison of the fault model with the promises
-- **Tests:** `TestOneRestoredMachineBesideALiarReplacesNoBlock`, `TestARecoveryBesideALiarReplacesNoBlock`, `TestTheRecoveryOfAnEmptyHomeBesideALiarReplacesNoBlock`, `TestTwoRecoveriesBesideALiarReplaceNoBlock`, `TestAForcedRecoveryBesideALiarReplacesNoBlock`
+- **Tests:** `TestOneRestoredMachineBesideALiarReplacesNoBlock`, `TestARecoveryBesideALiarReplacesNoBlock`, `TestTheRecoveryOfAnEmptyHomeBesideALiarReplacesNoBlock`, `TestTwoRecoveriesBesideALiarReplaceNoBlock`, `TestAForcedRecoveryBesideALiarReplacesNoBlock`, `TestTwoForcedRecoveriesBesideALiarReplaceNoBlock`
 
 **How it shows.** One restored and rebooted validator beside f Byzantine ones can fork the chain, if the holders of the later blocks are cut off.
 

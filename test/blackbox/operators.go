@@ -245,12 +245,13 @@ func (r *run) resume(l *Line, restored []*node, starts map[*node]func()) {
 	r.revive(l, restored)
 }
 
-// revive runs `barge recover --force` at one validator after another that the quorum needs, until the chain has passed the height that a line names. It then records that line.
+// revive runs `barge recover`, with --force unless the status asks for it, at one validator after another that the quorum needs, until the chain has passed the height that a line names. It then records that line.
 func (r *run) revive(l *Line, restored []*node) {
 	moved := func() bool { return r.tip.Load().Height > l.Height+1 }
 	for end := r.now() + 2*deadline; !until(3*time.Second, moved) && r.now() < end; {
 		if i := slices.IndexFunc(restored, func(n *node) bool { return strings.Contains(n.status.Load().Status.Reason, "Lost signing records") }); i >= 0 {
-			r.add(r.operate(&Line{What: "recover"}, restored[i], deadline*time.Second, "--force"))
+			isForced := !strings.Contains(restored[i].status.Load().Status.Reason, "run barge recover:")
+			r.add(r.operate(&Line{What: "recover"}, restored[i], deadline*time.Second, fmt.Sprint("--force=", isForced)))
 		}
 	}
 	if !moved() {

@@ -3,6 +3,7 @@ package mesh
 import (
 	"crypto/sha256"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -146,10 +147,21 @@ func recoverBesideALiar(t *testing.T, bug testing.TB, note restorenote.Note, for
 	}
 }
 
-// Validator 3 lies that it is where 1 is, which was down. It has made the later blocks with the two that are restored, and all four answer.
 func TestTwoRecoveriesBesideALiarReplaceNoBlock(t *testing.T) {
+	w := recoverTwoBesideALiar(t, t, false)
+	if s := w.machines[2].Status(); s.Voting || !w.machines[2].Operator().CouldFork() || !strings.Contains(s.Reason, "make an order") {
+		t.Errorf("the recovery is not refused for an order: %s", s.Reason)
+	}
+}
+
+func TestTwoForcedRecoveriesBesideALiarReplaceNoBlock(t *testing.T) {
+	recoverTwoBesideALiar(t, known.Open(t, 5003, "forks"), true)
+}
+
+// Validator 3 lies that it is where 1 is, which was down. It has made the later blocks with the two that are restored, and all four answer.
+func recoverTwoBesideALiar(t *testing.T, bug testing.TB, forces bool) *mesh {
 	w := running(t)
-	w.neverForces = true
+	w.neverForces = !forces
 	w.stop(1)
 	past := w.backup(3)
 	w.await("later blocks", func() bool { return w.tip(0) >= 7 })
@@ -163,7 +175,8 @@ func TestTwoRecoveriesBesideALiarReplaceNoBlock(t *testing.T) {
 	if w.recover(2); w.until(time.Minute, func() bool { return w.tip(1) >= 6 }) {
 		second, err := w.machines[1].store.Header(6)
 		if w.must(err); first.Hash() != second.Hash() {
-			t.Error("the chain forks")
+			bug.Error("the chain forks")
 		}
 	}
+	return w
 }

@@ -166,11 +166,19 @@ func (w *world) followRunbook(p *process) {
 			lost.Add(i)
 		}
 	}
-	p.recoverWithout(lost)
+	p.recoverAsTold(lost)
 	if w.stormy && w.outage.isPlanned() && w.fate.chance(0.15) {
 		w.note("crash in a recovery", "%s", p.node)
 		p.fuse = &fuse{writes: w.fate.IntN(4), late: w.fate.chance(0.5), effect: oneOf(w.fate, killAt, cutAt, blackoutAt)}
 	}
+}
+
+// recoverAsTold forces the recovery only in the place of an order. So a status that asks for barge recover must be right.
+func (p *process) recoverAsTold(lost chain.Set) {
+	reason := p.replica.Status().Reason
+	isForced := !strings.Contains(reason, "run barge recover") || strings.Contains(reason, "--force")
+	p.node.wasRecovered = true
+	p.do(func() { p.replica.Recover(lost, isForced) })
 }
 
 func (p *process) recoverWithout(lost chain.Set) {

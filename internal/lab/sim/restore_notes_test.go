@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/storage/restorenote"
@@ -324,6 +325,17 @@ func TestHomesThatAreRebuiltByHandDoNotGoOnBesideAWitnessThatHasMissedBlocks(t *
 			w.fail("%v", err)
 		}
 		w.expectAWait("make an order", w.nodes[:3]...)
+	})
+}
+
+func TestAForcedRecoveryBesideAWitnessThatHasMissedBlocksReplacesNoBlock(t *testing.T) {
+	t.Parallel()
+	bug := known.Open(t, 5004, "votes again")
+	stage(t, plain(1, 4, 1), func(w *world) {
+		bug.Check(restoreBesideALaggard(w, true, func(n *node) {
+			w.restoreByCommand(n, n.backup)
+			check(restoreNoteOn(n.disk).Write(restorenote.Note{}))
+		}))
 	})
 }
 

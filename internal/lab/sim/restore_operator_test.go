@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -323,4 +325,44 @@ func TestAnOrderKeepsABlockThatIsOnlyLocked(t *testing.T) {
 			}, "an order gives up committed blocks")
 		})
 	}
+}
+
+// The fourth validator was down for the order, and its era ran on the others. Those return with their keys and the order alone.
+func TestHomesThatAreRebuiltByHandWithAnOrderDoNotBeginItsEraAgain(t *testing.T) {
+	t.Parallel()
+	s := plain(1, 4, 1)
+	s.version = chain.CurrentVersion
+	stage(t, s, func(w *world) {
+		o, laggard, follower := newOperator(w, newDice(1, 53)), w.nodes[3], w.nodes[4]
+		o.cutOff(follower)
+		o.grow(3)
+		o.until("all have the last block", func() bool {
+			o.watch(0)
+			return !slices.ContainsFunc(w.nodes[:4], func(n *node) bool { return !o.isAtTip(n) })
+		})
+		laggard.process.kill(time.Hour)
+		o.watch(0)
+		o.giveUpAbove(o.height())
+		for _, n := range w.nodes[:3] {
+			n.process.kill(time.Second)
+			n.order = o.last
+		}
+		o.barriers = nil
+		o.grow(5)
+		o.until("the follower has blocks of the era", func() bool { return follower.up() && follower.tip() > o.last.Height+2 })
+		o.watch(0)
+		o.away = []*node{follower}
+		o.cutOff(follower)
+		for _, n := range w.nodes[:3] {
+			n.process.kill(time.Second)
+			n.disk, n.memory, n.found, n.forgot = vfs.NewCrashableMem(), vfs.NewMem(), audit.EmptyDisk, true
+			o.excuse(n)
+		}
+		laggard.start(nil)
+		first := o.last.Era
+		if o.repair(1); o.last.Era == first {
+			w.fail("they have gone on without another order")
+		}
+		w.witness.audit = audit.New(w.chain.Genesis)
+	})
 }

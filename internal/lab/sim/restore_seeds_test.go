@@ -167,7 +167,7 @@ func (r *restorer) followRunbook() {
 			r.moveStoreAway(n)
 		case strings.Contains(reason, "Lost signing records"):
 			r.note("operator recovers", "%s", n)
-			n.process.recoverWithout(nil)
+			n.process.recoverAsTold(nil)
 		}
 	}
 }

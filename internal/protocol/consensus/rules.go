@@ -59,8 +59,11 @@ func (m *Machine) roundIsOver() bool {
 }
 
 // Skip is the one way to leave a round that is not over. It leaves out the usual rounds so many times, up to a skip round.
-func (m *Machine) Skip(spans int) {
-	if round := spans*UsualRounds(m.charter) - 1; m.round < round && m.decision == nil {
+func (m *Machine) Skip(spans int) { m.SkipTo(spans*UsualRounds(m.charter) - 1) }
+
+// SkipTo is Skip to any round in which every honest validator only passes.
+func (m *Machine) SkipTo(round int) {
+	if m.round < round && m.decision == nil {
 		m.enter(round)
 	}
 }

@@ -76,3 +76,31 @@ func TestAShardOfAGivenUpBranchGetsNobodyBanned(t *testing.T) {
 		}
 	}
 }
+
+// carrying has the rig's voter start again under an order that carries a header over.
+func (r *rig) carrying(h *chain.Header) *voter.Voter {
+	carried, err := network.CertifyPolka(chain.Proof{Header: h, Certificate: network.Certificate(h, h.Round, chain.Prevote)})
+	r.must(err)
+	*r.voter = *voter.New(network.Charter, r.handshake.signer, 1, voter.Start{Proved: true, Carried: carried})
+	r.wait(0)
+	r.confirm(r.others...)
+	return r.voter
+}
+
+func TestACarriedBlockCountsInAValidatorsHead(t *testing.T) {
+	r := newRig(t, bystander())
+	r.carrying(r.header())
+	if head, known := r.Head(); head != 1 || !known {
+		t.Errorf("its head is %d (known: %v), so a quorum could deny the block", head, known)
+	}
+}
+
+func TestAValidatorSkipsToTheRoundBeforeThatOfACarriedBlock(t *testing.T) {
+	r := newRig(t, bystander())
+	h := r.header()
+	h.Round = 50_000
+	m := r.carrying(h).Current()
+	if last := r.handshake.signer.Last(1); m.Round() != h.Round-1 || last.Round != m.Round() || last.Step != chain.Pass {
+		t.Errorf("it is in round %d, and has signed %s", m.Round(), last)
+	}
+}

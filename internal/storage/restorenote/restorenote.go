@@ -128,7 +128,14 @@ type Kept struct {
 
 // Take durably notes a loss that has been found under the order of an era.
 func (k *Kept) Take(era chain.Era, storeOnly bool) error {
-	if k.Note = (Note{Since: era + 1, StoreOnly: storeOnly, Found: true}); k.Present != nil {
+	return k.date(Note{Since: era + 1, StoreOnly: storeOnly, Found: true})
+}
+
+// TakeAsRestored is Take for a validator that has no signing record, and so must hold back as after barge restore.
+func (k *Kept) TakeAsRestored(era chain.Era) error { return k.date(Note{Since: era + 1}) }
+
+func (k *Kept) date(note Note) error {
+	if k.Note = note; k.Present != nil {
 		k.Since = max(k.Since, k.Present())
 	}
 	if k.Now != nil {

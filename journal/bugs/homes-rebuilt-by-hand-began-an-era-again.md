@@ -1,0 +1,16 @@
+# Homes that were rebuilt by hand began an era again
+
+- **Bug:** 13363
+- **State:** fixed
+- **Found by:** a model that tested the fixes of orders and recoveries
+- **Tests:** `TestHomesThatAreRebuiltByHandWithAnOrderDoNotBeginItsEraAgain`
+
+**How it showed.** An era ran on three validators while the fourth was down. Those three were rebuilt from their keys and `order.json`. All four then began the era again with no command, and replaced its blocks.
+
+**Cause.** The fourth had seen no vote of the era, so no record was found lost. An empty home with an order looked like one for which that order was made.
+
+**Fix.** A validator that makes its signing record under an order writes the note that `barge restore` would, unless it has a note from before that order.
+
+**Cost.** If a quorum needs homes that were rebuilt by hand, and these first start after the order, it takes a second one. One such home beside a live chain needs nothing.
+
+**Limit.** Empty homes under an order that keeps no block are a launch, and must go on. So [the fault model](../../docs/promises.md#the-fault-model) covers them as it does any launch.
