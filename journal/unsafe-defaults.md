@@ -51,7 +51,7 @@ Three things had to stay true: a devnet and plain `curl` need no key, a launch t
 |---|---|---|
 | 33 | Blobs are deleted after 18 days, and a late proxy has a gap | Stays. That is the promise, and the proxy reports its gap |
 | 34 | Replacing disks too quickly loses older blobs, since filling validators vote | Stays. No default stops a hand on a disk, and validators that sat out would halt the chain and save no blob. Since [10101](bugs/a-node-was-live-with-half-a-block.md), `live`, `/readyz` and `barge status --wait` hold until the node is whole |
-| 35 | Replacing a second archive's disk too soon loses old blobs | **Changed** in part: the runbook's `barge status --wait --timeout 0` now waits for the old blobs too. The line `copying` must still be read |
+| 35 | Replacing a second archive's disk too soon loses old blobs | **Changed** in part: the runbook's `barge status --wait --older` waits for the old blobs too. The line `copying` must still be read |
 | 36 | An archive skips ahead after four minutes, and waits for no twin that has validated | Stays: [449](bugs/an-archive-waits-four-minutes-for-its-twin.md). A skip loses nothing: the gap gets 503, and is fetched from any contact |
 | 37 | Backups share files that they never read again | **Changed:** each backup checks shared files again in turn (`TestSharedFilesAreCheckedInTurn`) |
 | 38 | `barge restore` takes one store, and leaves out blobs that only another backup has | No loss since [10311](bugs/a-restore-left-out-an-archives-pruned-blobs.md). Nothing is deleted, and both commands name each backup that has blocks which the store lacks |

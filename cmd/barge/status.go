@@ -20,14 +20,13 @@ func init() { register(statusCommand) }
 
 func statusCommand() *cobra.Command {
 	var flags clientFlags
-	var waits bool
+	var waits, awaitsOlder bool
 	cmd := &cobra.Command{
 		Use:     "status",
 		GroupID: groupClient,
 		Short:   "Show what nodes say about themselves",
 		Long: `Status asks each node once. It exits with 0 if all are live and can read their cold folders, and otherwise with 5.
-With --wait it asks until all are live and each validator votes, or until --timeout.
-With --timeout 0 it also waits while a node that keeps old blobs may yet get some from a contact.`,
+With --wait it asks until all are live and each validator votes, or until --timeout.`,
 		Example: `  barge status
   barge status --node f000
   barge status --home alice --wait
@@ -39,7 +38,7 @@ With --timeout 0 it also waits while a node that keeps old blobs may yet get som
 				return err
 			}
 			statuses, failures := askEach(cmd.Context(), &flags, client.Node.Status)
-			for end := time.Now().Add(flags.timeout); waits && !areReady(statuses, flags.timeout == 0) && cmd.Context().Err() == nil && (flags.timeout == 0 || time.Now().Before(end)); {
+			for end := time.Now().Add(flags.timeout); waits && !areReady(statuses, awaitsOlder) && cmd.Context().Err() == nil && (flags.timeout == 0 || time.Now().Before(end)); {
 				time.Sleep(askAgainAfter)
 				statuses, failures = askEach(cmd.Context(), &flags, client.Node.Status)
 			}
@@ -57,7 +56,7 @@ With --timeout 0 it also waits while a node that keeps old blobs may yet get som
 					failures[i] = fmt.Errorf("%s is %s", s.Name, s.State)
 				} else if waits && !isReady(s) {
 					failures[i] = fmt.Errorf("%s does not vote", s.Name)
-				} else if waits && !areReady(statuses[i:i+1], flags.timeout == 0) {
+				} else if waits && !areReady(statuses[i:i+1], awaitsOlder) {
 					failures[i] = fmt.Errorf("%s may yet get older blocks", s.Name)
 				}
 			}
@@ -69,6 +68,7 @@ With --timeout 0 it also waits while a node that keeps old blobs may yet get som
 	}
 	flags.addUnverified(cmd)
 	cmd.Flags().BoolVar(&waits, "wait", false, "ask until all are ready")
+	cmd.Flags().BoolVar(&awaitsOlder, "older", false, "with --wait, also wait while a node that keeps old blobs may yet get some from a contact")
 	cmd.Flags().DurationVar(&flags.timeout, "timeout", 10*time.Minute, "with --wait, give up after this long; 0 never does")
 	return cmd
 }
@@ -79,7 +79,7 @@ func isReady(s client.Status) bool {
 	return s.State == client.Live && (s.Voting || s.Role != "validator")
 }
 
-// areReady waits for a keeper's search only if it may wait for ever, as between two new disks. Any contact that is down keeps that open, and must not stop a rollout.
+// areReady waits for a keeper's search only if it is told to, since any contact that is down keeps that open.
 func areReady(statuses []client.Status, awaitsSearch bool) bool {
 	return !slices.ContainsFunc(statuses, func(s client.Status) bool {
 		return !isReady(s) || awaitsSearch && s.Older != nil && s.Older.Search != ""

@@ -12,8 +12,8 @@ import (
 	"github.com/barge-chain/barge/client"
 )
 
-func TestOnlyAWaitWithoutALimitOutlastsAKeepersSearch(t *testing.T) {
-	for timeout, want := range map[string]int32{"1m": 1, "0": 3} {
+func TestAWaitOutlastsAKeepersSearchOnlyIfItIsToldTo(t *testing.T) {
+	for flag, want := range map[string]int32{"--older=false": 1, "--older": 3} {
 		var asked atomic.Int32
 		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			s := client.Status{Name: "keeper", Role: "follower", State: client.Live, Older: &client.Older{Missing: 1}}
@@ -23,8 +23,8 @@ func TestOnlyAWaitWithoutALimitOutlastsAKeepersSearch(t *testing.T) {
 			_ = json.NewEncoder(w).Encode(s)
 		}))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		if err := execute(ctx, "status", "--node", node.URL, "--wait", "--timeout", timeout); err != nil || asked.Load() != want {
-			t.Errorf("with --timeout %s it has asked %d times: %v", timeout, asked.Load(), err)
+		if err := execute(ctx, "status", "--node", node.URL, "--wait", "--timeout", "0", flag); err != nil || asked.Load() != want {
+			t.Errorf("with %s it has asked %d times: %v", flag, asked.Load(), err)
 		}
 		cancel()
 		node.Close()

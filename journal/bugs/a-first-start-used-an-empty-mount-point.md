@@ -11,4 +11,6 @@
 
 **Fix.** It also reads `/etc/fstab`. It does not start if a folder of its data has no files and lies under a listed mount point without a disk. A cold path there is `unmounted`, and gets no folder.
 
+**Wrong guess.** A first version also refused a disk that was mounted below a listed mount point without one, such as `/mnt` in many cloud images.
+
 **Limit.** A disk that only a systemd unit, ZFS or a person mounts, and that the node has never used, cannot be told from a plain folder.

@@ -14,6 +14,6 @@ The box called that not judged, since its cores were full. Seed 4035 may have sh
 
 **Cost.** That of the note. A first version also left out empty blocks that had been fetched, which was [bug 7822](an-archive-called-its-first-empty-blocks-expired.md).
 
-**Later jumps.** The note also has the run of each later jump. A fetch ends its run just below the blocks that it brings, so a gap that is filled upwards costs one write. A jump notes nothing while blobs are set aside or a cold folder is unlisted, since it may then cross blocks that the node had.
+**Later jumps.** The note also has the run of each later jump. A fetch ends its run just below the blocks that it brings, so a gap that is filled upwards costs one write. A jump notes nothing while blobs are set aside or a cold folder is unlisted, since it may then cross blocks that the node had. A run is forgotten once the blobs of any of its blocks turn up in such files. Without that, a first version gave 410 for empty blocks after a lost cold disk came back (`TestEmptyBlocksComeBackWithAColdDiskThatWasGivenUpBeforeAJump`).
 
 **Limit.** The jumps of earlier releases left no note, and the empty blocks above a run's first fetched one count as fetched. An empty block leaves no trace in the segments or on a shelf, so nothing else can tell. To leave such gaps would have lists begin after them, and miss the blobs before.

@@ -28,13 +28,14 @@ func listedMounts(table string) (points []string) {
 	return points
 }
 
-// CheckListedDisk fails if a folder lies under a mount point of /etc/fstab that has no disk. It may hang with a disk that the folder is on.
+// CheckListedDisk fails if a folder lies under a mount point of /etc/fstab that has no disk, and on none of its own below that.
+// It may hang with a disk that the folder is on.
 func (h *Home) CheckListedDisk(folder string) error { return h.checkListed(folder, fstab, realDevice) }
 
 func (h *Home) checkListed(folder, table string, device deviceOf) error {
 	folder, own := Resolve(folder), Resolve(string(h.Dir))
 	for _, point := range listedMounts(table) {
-		if point != "/" && isWithin(folder, point) && !isWithin(own, point) && mountOf(point, device) != point {
+		if point != "/" && isWithin(folder, point) && !isWithin(own, point) && !isWithin(mountOf(folder, device), point) {
 			return fmt.Errorf("the disk at %s is not mounted: mount it, or remove it from %s to use %s without one", point, table, folder)
 		}
 	}

@@ -96,4 +96,8 @@ func TestAFirstStartIsRefusedWithoutADiskThatTheMachineLists(t *testing.T) {
 	if err := errors.Join(errBound, check("nofail")); err != nil {
 		t.Error(err)
 	}
+	h.Dir = Dir(t.TempDir()) // The table's second disk is then no longer the home's, and is not mounted.
+	if err := h.checkListed(point, table, device); err != nil {
+		t.Error(err)
+	}
 }

@@ -54,3 +54,20 @@ func TestAnAdoptionTakesTheEmptyBlocksOfALaterJumpThatWereFetched(t *testing.T) 
 	fails(t, errorOf(s.Proof(29)), ErrSkipped)
 	fails(t, errorOf(s.Proof(30)), ErrDamaged) // It is held, and has lost only its certificate.
 }
+
+func TestEmptyBlocksComeBackWithAColdDiskThatWasGivenUpBeforeAJump(t *testing.T) {
+	c, fs := newHistory(1), coldDisk(t)
+	ok(t, c.runAt(t, fs, 3, hdds[0]).Close())
+	earlier := copyOf(fs, c)
+	c.add(0)
+	ok(t, c.runAt(t, fs, 40, hdds[0]).Close())
+	ok(t, errors.Join(fs.RemoveAll(testDir), errorOf(vfs.Clone(earlier, fs, testDir, testDir))))
+	mount := unmount(t, fs, hdds[0])
+	declareLost(t, fs, hdds[0], false)
+	s := c.runAt(t, fs, 3, hdds[0])
+	c.jump(t, s, 200)
+	mount()
+	ok(t, tend(s))
+	adopt(t, s)
+	fails(t, errorOf(s.Proof(4)), ErrDamaged) // It is held, and has lost only its certificate.
+}

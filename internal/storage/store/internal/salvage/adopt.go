@@ -206,6 +206,9 @@ func (a *Adoption) offer(i int, height uint64, blobs []chain.Blob, offsets map[c
 	} else if err != nil {
 		return false, err
 	}
+	if err := a.keeper.Write(func() error { return s.disownSkipped(height) }); err != nil {
+		return false, err
+	}
 	taken, whole, err := a.keeper.Put(h, blobs)
 	if whole {
 		a.Repaired = append(a.Repaired, height)
@@ -282,7 +285,7 @@ func (a *Adoption) adoptEmpty() (held []uint64, err error) {
 		for height := blocks.Low; height <= min(blocks.High, s.Ledger.Bounds().Older.High); height++ {
 			if own, err := s.Ledger.Lacking(height); err != nil {
 				return err
-			} else if own == nil || len(own.Rows) > 0 || a.expired.hasSkipped(height) {
+			} else if own == nil || len(own.Rows) > 0 || s.expired.hasSkipped(height) {
 				continue
 			}
 			l, err := s.Ledger.FirstLayout(height) // A shelf is pruned by its heights, so the floor is that of the later blocks.

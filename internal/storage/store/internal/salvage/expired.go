@@ -117,6 +117,14 @@ func (s *Salvager) NoteSkipped(run indexdb.Span) error {
 	return s.writeExpired(expiredNote{s.expired.firstJump, append(s.skippedWithout(run), run)})
 }
 
+// disownSkipped forgets the run that has a block whose blobs have turned up. The store may have held all of it, before its fast disk was put back.
+func (s *Salvager) disownSkipped(height uint64) error {
+	if !s.expired.hasSkipped(height) {
+		return nil
+	}
+	return s.writeExpired(expiredNote{s.expired.firstJump, slices.DeleteFunc(slices.Clone(s.expired.Skipped), func(run indexdb.Span) bool { return run.Has(height) })})
+}
+
 // skippedWithout ends each run that some blocks are in just below them. Gaps are filled upwards, so one write does for a whole run.
 func (s *Salvager) skippedWithout(blocks indexdb.Span) (runs []indexdb.Span) {
 	for _, run := range s.expired.Skipped {
