@@ -34,6 +34,35 @@ None counted a block that had come in part, and the state gave a refill up after
 - The verdict takes one request for each block and peer. In the simulator, 200 lost blocks among four validators take under two minutes with the join. A long run among 120 validators was not measured.
 - If keys have retired within the window, a new node is `live` no sooner than it has copied their attestations, at 256 a tick of 250 ms at best. A past without any is passed over in one page, since an empty page now names the peer's next attestation.
 
+## The seeded test
+
+`TestSeedsOfOperatorsActions` plays four validators and two followers, with a past that has large blocks. As soon as one node says that it is whole, the operator may destroy up to all the other copies: by new or old disks, lost files, flipped bits, lost indexes and a stale peer's base. In between come silent links, power cuts, copied homes, and cold disks that die, move or come late.
+After every event, a node that has come to say so is read, and so is what a power cut would leave of its disks. A flipped bit is excused until the node has read it, and a cold disk that has gone until the next probe. In the end every node must be whole. A seed takes about 2 s of a core, and CI plays ten.
+
+| Seeds | Failures | Cause |
+|---|--:|---|
+| About 750, while it was written | | [13250](bugs/a-node-far-behind-counted-as-full.md), [13251](bugs/a-lost-blob-stops-the-nodes-that-are-below-it.md), [13253](bugs/an-old-fast-disk-took-a-half-repaired-cold-file-for-whole.md), [13254](bugs/a-repair-in-the-page-cache-counted-as-done.md), and mistakes of the test |
+| 1,250 from 10,000 | 6 | Four swaps within a turn ([13260](bugs/a-quick-swap-of-a-cold-disk-went-unnoticed.md)). In two the operator never gave up a folder that the status refused; one of those was traced |
+| 1,250 from 20,000 | 2 | [13263](bugs/a-fill-hid-a-lost-shelf-from-the-survey.md). In the other the operator kept only a node that was `live` three blocks behind, so the last copy must now be at the very tip |
+
+The first version reached few of its scenes, and missed three of these five planted mistakes in 30 seeds. Its faults now wait for a refill, and often for a large block's rows.
+
+| Planted | Caught by |
+|---|---|
+| A failing cold disk counts as one that answers | Seeds 2 and 4. CI keeps this one |
+| A node is whole before its survey | Seeds 5 to 8, in the first version |
+| Cold files are not measured | Seeds 3, 9 and 17 |
+| A rebuild forgets the record of damage (10213) | Two of 30 seeds |
+| A block that has come in part counts as held (10101) | Two of about 55 seeds |
+
+It leaves out the API, attestations and backups, which `TestNoActionOfAnOperatorLosesABlobOrAKey` plays with real processes. An archive never meets a lost blob in it.
+
+## The finders' scripts
+
+The 25 scripts that first showed these bugs passed in two rounds, and so did their controls in one. Bug 11106 has no script.
+
+Of the leads about joining, three could have been a loss, and were tried with real processes. New nodes did [wait at block 0](bugs/new-nodes-waited-at-block-0-for-a-base-that-nobody-had.md). Three of four newcomers that were wiped around their readiness lost no blob. Disks that were restored in turn lost no attestation. A fourth lead [showed only in a unit test](bugs/a-chore-called-the-index-corrupt-amid-a-base.md).
+
 ## What it leaves out
 
 A keeper's expired blocks that it has skipped, and their attestations, are not in the value. The status shows them as `older` and `copying`, and the runbook names both. If every disk is replaced before its sweep ends, attestations of the keys in office can be lost. They are then signed on demand, like those that were never made, and cannot be once a quorum of those keys has retired. A follower that is neither connected nor a contact is not asked.
