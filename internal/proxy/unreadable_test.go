@@ -256,3 +256,21 @@ func TestPacksStayBelowASizeThatTheStoreHasRefused(t *testing.T) {
 		p.wantFrames(time.Minute, frames...)
 	}, func(p *chain.Params) { p.MaxBlobs = 32 })
 }
+
+func TestAListThatHangsKeepsNoGapOpen(t *testing.T) {
+	run(t, func(w *world) {
+		store := &flaky{Store: w.store}
+		p := w.start(func(c *Config) { c.Archive = store })
+		f := p.put(100)
+		w.prune()
+		key := w.keyOf(f)
+		store.hides.Store(&key)
+		p.wantUnavailable("", f)
+		w.store.hangs.Store(true) // The requests that begin meanwhile end only with their contexts.
+		time.Sleep(20 * time.Second)
+		w.store.hangs.Store(false)
+		store.hides.Store(nil)
+		time.Sleep(2 * time.Minute)
+		p.wantWhole(w.Network)
+	})
+}

@@ -1213,3 +1213,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13363](homes-rebuilt-by-hand-began-an-era-again.md) | Homes that were rebuilt by hand began an era again | fixed |
 | [13364](a-quorum-denied-a-carried-block.md) | A quorum denied a block that an order carried over | fixed |
 | [13365](a-carried-block-of-a-late-round-halted-its-era.md) | A carried block of a late round halted its era | fixed |
+| [13311](a-list-that-hung-kept-a-gap-open.md) | A list that hung kept a gap open | fixed |

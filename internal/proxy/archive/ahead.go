@@ -63,7 +63,7 @@ func (a *Archive) findAhead(ctx context.Context) error {
 		after = a.segmentKey(from - 1)
 	}
 	next := segmentOf(through + 1).From
-	for key, err := range a.store.List(ctx, a.root+"/headers", after) {
+	for key, err := range a.keysAfter(ctx, a.root+"/headers", after) {
 		from, isSegment := heightOf(key)
 		if err != nil || a.standing().Through > through {
 			return err

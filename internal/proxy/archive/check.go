@@ -136,7 +136,7 @@ func (c checker) recheckGaps(ctx context.Context) {
 		if next > 0 {
 			after = c.segmentKey(next - 1)
 		}
-		for key, err := range c.store.List(ctx, c.root+"/headers", after) {
+		for key, err := range c.keysAfter(ctx, c.root+"/headers", after) {
 			from, isSegment := heightOf(key)
 			if err != nil || ctx.Err() != nil || isSegment && from > gap.To {
 				break

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,6 +103,22 @@ func (s *shelf) list(ctx context.Context, folder string) (keys []string, err err
 		return nil
 	})
 	return keys, err
+}
+
+// keysAfter is [objects.Store.List] for a folder of any size. It bounds the wait for each key.
+func (s *shelf) keysAfter(ctx context.Context, folder, after string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		silence := time.AfterFunc(storeTimeout, cancel)
+		defer silence.Stop()
+		for key, err := range s.store.List(ctx, folder, after) {
+			if silence.Stop(); !yield(key, err) {
+				return
+			}
+			silence.Reset(storeTimeout)
+		}
+	}
 }
 
 // first returns the first key of a folder after some key, or "".
