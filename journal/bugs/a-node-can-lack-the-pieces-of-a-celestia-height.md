@@ -3,7 +3,7 @@
 - **Bug:** 7260
 - **State:** partly fixed
 - **Found by:** the fix of bug 3210
-- **Tests:** `TestANodeHoldsThePiecesOfEveryCelestiaHeightInItsWindow`, `TestBeforeVersion4ANodeHoldsThePiecesOfEveryCelestiaHeightInItsWindow`
+- **Tests:** `TestANodeHoldsThePiecesOfEveryCelestiaHeightInItsWindow`, `TestBeforeVersion4ANodeHoldsThePiecesOfEveryCelestiaHeightInItsWindow`, `TestWithAShortRetentionANodeHoldsThePiecesOfEveryCelestiaHeightInItsWindow`
 
 **How it showed.** A Celestia height has a manifest of much older pieces, and gets 503 for the last part of its window. That takes a retention of under about four days, or a node that has jumped to the window's edge in the last two hours.
 

@@ -137,6 +137,19 @@ func TestBeforeVersion4ANodeHoldsThePiecesOfEveryCelestiaHeightInItsWindow(t *te
 	}, func(p *chain.Params) { p.Retention.Duration, p.FirstVersion = window, chain.Version3 })
 }
 
+// Pieces count for as long as the largest payload needs, which is more than the grace of so short a retention.
+func TestWithAShortRetentionANodeHoldsThePiecesOfEveryCelestiaHeightInItsWindow(t *testing.T) {
+	const window, age = 2 * time.Minute, 40 * time.Second
+	bug := known.Open(t, 7260, "has expired with its piece")
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		height, blobs := submitBesideOldPieces(t, node, 2*age)
+		wantBlobs(t, node, height, []byte{1}, blobs...)
+		time.Sleep(window)
+		bug.Check(errOf(celestia[[]celestiaBlob](node, "blob.GetAll", height, [][]byte{blobs[0].Namespace})))
+	}, func(p *chain.Params) { p.Retention.Duration = window })
+}
+
 func TestASubmitThatWasCutOffSucceedsWhenItIsRepeatedLate(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node, blob := n.Add(), celestiaBlobOf(1, 4*chain.MaxBlobSize)
