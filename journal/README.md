@@ -71,6 +71,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [store-at-size.md](store-at-size.md) | What does the store keep of a block with thousands of blobs, and what does a read or a commit cost? |
 | [ordered-namespaces.md](ordered-namespaces.md) | How do validators keep a log in order, and fence its old writers? |
 | [what-a-proxy-holds.md](what-a-proxy-holds.md) | When does a height count as archived, and what outlives the loss of its headers? |
+| [proxy-storms.md](proxy-storms.md) | Does a proxy that reports no gap serve all that it has confirmed, after any faults? |
 | [anchored-streams.md](anchored-streams.md) | How does a stream of records resume without a gap, and notice a rollback? |
 | [version-3.md](version-3.md) | What does version 3 add to a header, and what room does it leave? |
 | [version-4.md](version-4.md) | How does a release keep from being taken for the last, and what does that upgrade cost? |

@@ -16,4 +16,4 @@ With a short retention it takes up to a third more disk than operators have plan
 
 **Wrong guess.** With the grace alone as the limit, no `Submit` of 16 MiB could succeed under a retention of a minute. So the limit is never below twice the time that the chain needs for one.
 
-**What is left.** Earlier versions, and a retention of under about seven minutes with the default blocks. The height then gets 410 a little early. A node that has just jumped answers 503 for it while other nodes have the pieces.
+**What is left.** Earlier versions, and a retention of under about seven minutes with the default blocks. The height then gets 410 a little early. A node that has just jumped answers 503 for it while other nodes have the pieces, and has no test for that. [A longer grace](a-short-retention-refuses-a-slow-celestia-payload.md) cured the short retention in a trial. Earlier versions cannot count fewer payloads, since rollups have derived from those heights.

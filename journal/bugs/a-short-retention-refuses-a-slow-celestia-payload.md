@@ -9,4 +9,7 @@
 
 **Cause.** From version 4 on, readers count only pieces that the nodes keep for as long as the manifest. That is the store's grace, or the time that the largest payload needs with half of each block.
 
-**Why the fix stays.** Without it such a height answered wrongly later, where this is a refusal. A longer grace for short retentions would cure both, and has not been tried.
+**Why the fix stays.** Without it such a height answered wrongly later, where this is a refusal.
+
+**An attempt that was not landed.** From version 4 on, the grace was at least 256 block intervals, or half of the window if that is less. This bug's test then passed, and so did that of [7260](a-node-can-lack-the-pieces-of-a-celestia-height.md) at version 4. The quick tests of the client, the API and catch-up passed too, but for one that names the old grace.
+The grace also decides when a node jumps, when a segment ends and when blocks leave the disk, and nearly every fault test has so short a retention. The simulator's seeds and the process tests were not run with it, so it was left out. It would keep up to 256 more blocks, and changes nothing for a retention of over 43 minutes at a block a second. It must come before version 4 is released, since it decides which payloads a height has.
