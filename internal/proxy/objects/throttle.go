@@ -15,7 +15,7 @@ import (
 // ErrBusy says that a request has not got through to its object, so the failure says nothing of that.
 var ErrBusy = errors.New("the store is busy or out of reach")
 
-// ErrInternal says that the server has failed. That may pass, or may be its answer for a damaged object.
+// ErrInternal says that the server has failed, or has broken its answer off. That may pass, or may be its answer for a damaged object.
 var ErrInternal = errors.New("the store's server has failed")
 
 // ErrTooLarge says that the server, or a gateway before it, takes no object of that size.
@@ -41,10 +41,9 @@ func patiently(ctx context.Context, request func() error) error {
 
 func classify(err error) error {
 	_, isCut := errors.AsType[net.Error](err)
-	isCut = isCut || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF)
 	if status := minio.ToErrorResponse(err).StatusCode; isCut || status == http.StatusTooManyRequests || status > http.StatusInternalServerError {
 		return fmt.Errorf("%w: %w", ErrBusy, err)
-	} else if status == http.StatusInternalServerError {
+	} else if status == http.StatusInternalServerError || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
 		return fmt.Errorf("%w: %w", ErrInternal, err)
 	} else if status == http.StatusRequestEntityTooLarge || minio.ToErrorResponse(err).Code == "EntityTooLarge" {
 		return fmt.Errorf("%w: %w", ErrTooLarge, err)
