@@ -237,11 +237,14 @@ func TestALoadThatMissedAPartDoesNotHideItsBlocks(t *testing.T) {
 	}, longWindow)
 }
 
-// limited is a bucket behind a gateway that takes 1 MiB.
-type limited struct{ objects.Store }
+// limited is a bucket behind a gateway that takes so many bytes.
+type limited struct {
+	objects.Store
+	most int
+}
 
 func (s limited) Put(ctx context.Context, key string, data []byte) error {
-	if len(data) > 1<<20 {
+	if len(data) > s.most {
 		return objects.ErrTooLarge
 	}
 	return s.Store.Put(ctx, key, data)
@@ -249,7 +252,7 @@ func (s limited) Put(ctx context.Context, key string, data []byte) error {
 
 func TestPacksStayBelowASizeThatTheStoreHasRefused(t *testing.T) {
 	run(t, func(w *world) {
-		p := w.start(func(c *Config) { c.Archive = limited{w.store} })
+		p := w.start(func(c *Config) { c.Archive = limited{w.store, 1 << 20} })
 		frames := []frame{p.put(2 << 20), p.put(2 << 20), p.put(2 << 20)}
 		w.prune()
 		p.wantWhole(w.Network)
@@ -273,4 +276,22 @@ func TestAListThatHangsKeepsNoGapOpen(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		p.wantWhole(w.Network)
 	})
+}
+
+func TestASegmentThatTheStoreRefusesIsSavedInParts(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start(func(c *Config) { c.Archive = limited{w.store, 24 << 10} })
+		for range 70 {
+			blobs := make([][]byte, 32)
+			for i := range blobs {
+				blobs[i] = randomBytes(10)
+			}
+			must(w.links[0].node.Load().PostBatch(w.t.Context(), "a", blobs...))
+		}
+		last := uint64(len(w.Blocks()))
+		w.prune()
+		if r := p.report(); r.Through < last || len(r.Gaps) > 0 && r.Gaps[0].From <= last {
+			w.t.Errorf("the blobs end at height %d, and the archive reports %+v", last, r)
+		}
+	}, func(p *chain.Params) { p.MaxBlobs = 32 })
 }

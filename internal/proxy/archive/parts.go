@@ -12,6 +12,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/flow"
+	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
 // A segment is stored in parts, each of which proves its own blocks. A read joins them all.
@@ -120,6 +121,7 @@ func (p parts) write(ctx context.Context, key string, data []byte) (string, erro
 }
 
 // add writes a part unless the store has all of its blocks and their tables. The path proves the last of them, if that has no certificate of its own.
+// If the store refuses so large a part, it writes two.
 func (p parts) add(ctx context.Context, blocks []Block, path []*chain.Header) error {
 	s, err := p.load(ctx)
 	if err != nil {
@@ -127,7 +129,13 @@ func (p parts) add(ctx context.Context, blocks []Block, path []*chain.Header) er
 	} else if repeats := s.repeats(p.root, blocks); !s.add(blocks) && repeats {
 		return p.saveSections(ctx, p.height, s) // An earlier try may have put only the part.
 	}
-	return p.finish(ctx, encodePart(blocks, path), s)
+	err = p.finish(ctx, encodePart(blocks, path), s)
+	if half := len(blocks) / 2; errors.Is(err, objects.ErrTooLarge) && half > 0 && !blocks[half-1].IsIndirect() {
+		if err = p.add(ctx, blocks[:half], nil); err == nil {
+			err = p.add(ctx, blocks[half:], path)
+		}
+	}
+	return err
 }
 
 // finish writes a part that will not be replaced, and beside it a copy of the sections that the segment then has.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
 // Nodes keep a block's header and traces for good, but not its sections. Only the section says which record a blob is, and so it is
@@ -25,10 +26,14 @@ import (
 
 const sectionsName = "sections."
 
-// saveSections writes no object for blocks that have no blob of the namespace.
+// saveSections writes no object for blocks that have no blob of the namespace, and several if the store refuses so large a one.
 func (a *Archive) saveSections(ctx context.Context, height uint64, s segment) error {
+	return a.saveSectionsOf(ctx, height, s, slices.SortedFunc(maps.Keys(s), func(x, y chain.Hash) int { return slices.Compare(x[:], y[:]) }))
+}
+
+func (a *Archive) saveSectionsOf(ctx context.Context, height uint64, s segment, hashes []chain.Hash) error {
 	var data []byte
-	for _, hash := range slices.SortedFunc(maps.Keys(s), func(x, y chain.Hash) int { return slices.Compare(x[:], y[:]) }) {
+	for _, hash := range hashes {
 		if b := s[hash]; b.HasProof() && b.Header().Version > 0 && len(b.Proof.Blobs) > 0 {
 			section := b.Proof.Append(nil)
 			data = append(binary.BigEndian.AppendUint32(append(data, hash[:]...), uint32(len(section))), section...)
@@ -37,7 +42,13 @@ func (a *Archive) saveSections(ctx context.Context, height uint64, s segment) er
 	if len(data) == 0 {
 		return nil
 	}
-	return a.put(ctx, fmt.Sprintf("%s/%s%s", packFolder(a.root, height), sectionsName, chain.Sum(data)), data)
+	err := a.put(ctx, fmt.Sprintf("%s/%s%s", packFolder(a.root, height), sectionsName, chain.Sum(data)), data)
+	if half := len(hashes) / 2; errors.Is(err, objects.ErrTooLarge) && half > 0 {
+		if err = a.saveSectionsOf(ctx, height, s, hashes[:half]); err == nil {
+			err = a.saveSectionsOf(ctx, height, s, hashes[half:])
+		}
+	}
+	return err
 }
 
 // lastSectionsWithin is how long a proxy that stops waits for the store.
