@@ -1214,3 +1214,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13364](a-quorum-denied-a-carried-block.md) | A quorum denied a block that an order carried over | fixed |
 | [13365](a-carried-block-of-a-late-round-halted-its-era.md) | A carried block of a late round halted its era | fixed |
 | [13311](a-list-that-hung-kept-a-gap-open.md) | A list that hung kept a gap open | fixed |
+| [13264](headers-were-asked-for-again-and-again-on-a-slow-link.md) | Headers were asked for again and again on a slow link | fixed |

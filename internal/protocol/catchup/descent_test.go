@@ -270,3 +270,18 @@ func TestADescentThatBeginsAgainShowsNoRate(t *testing.T) {
 		t.Errorf("it shows %g headers a second", m.rate)
 	}
 }
+
+func TestHeadersAreNotAskedForTwiceOnATightLinkWhereAllRepliesAreSlow(t *testing.T) {
+	l := pipeline{link: new(timing.Downlink), headerBytes: headerSize(1)}
+	r := &request{span: span{1, 250}, terms: terms{form: asHeaders}, timeout: timing.SyncTimeout, took: 2500 * time.Millisecond}
+	for range l.headerTimes {
+		l.time(r, &wire.SyncReply{Headers: make([]chain.Outline, 1)})
+	}
+	if waits := l.deadline(r).Sub(r.sent); waits != timing.SyncTimeout {
+		t.Errorf("on a fast link it waits %s for a peer that dribbles", waits)
+	}
+	l.link.Came(180_000, time.Second)
+	if l.link.NoteLate(); l.deadline(r).Sub(r.sent) < 2*r.took {
+		t.Errorf("on a tight link it waits only %s", l.deadline(r).Sub(r.sent))
+	}
+}

@@ -48,8 +48,13 @@ func (j *joiner) step() {
 		return
 	}
 	if j.allowed && j.isNew && isFar && !g.IsRetired(s.target.height) && (!j.isJoining() || j.isOutdated()) {
+		var fetched chunks // of the same chain, and still of use
+		if j.isJoining() && s.descent != nil && s.target.proof.Certificate.Era == j.base.Certificate.Era {
+			fetched = s.descent.chunks
+		}
 		j.base = s.target.proof
 		s.descendFrom(j.base)
+		s.descent.chunks = fetched
 		s.descent.toBase, s.descent.whole = true, true // A manifest is judged by its pieces' references.
 	}
 }

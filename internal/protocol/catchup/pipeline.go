@@ -19,9 +19,10 @@ type pipeline struct {
 
 	blockBytes, headerBytes int // the mean size in the latest reply
 
-	sharedTime time.Duration    // the mean time that the last few shared requests took
-	replyTimes [3]time.Duration // of the last other replies with blobs, the newest first
-	clogged    bool             // Live traffic for old heights is still arriving, as after a pause, and replies wait behind it.
+	sharedTime  time.Duration    // the mean time that the last few shared requests took
+	replyTimes  [3]time.Duration // of the last other replies with blobs, the newest first
+	headerTimes [3]time.Duration // of the last with headers, likewise
+	clogged     bool             // Live traffic for old heights is still arriving, as after a pause, and replies wait behind it.
 }
 
 type request struct {
@@ -55,6 +56,8 @@ func (l *pipeline) deadline(r *request) time.Time {
 	patience := 3 * slices.Min(l.replyTimes[:])
 	if r.form == asBlocks { // Even a single block may be more than fits a tight link.
 		patience = max(patience, l.link.Transit(2*minDepth*l.blockBytes))
+	} else if r.form == asHeaders && l.link.IsTight() { // On the wire they take up to twice their estimate.
+		patience = max(patience, l.link.Transit(4*minDepth*r.len()*l.headerBytes), 3*slices.Min(l.headerTimes[:]))
 	}
 	if r.shared {
 		patience = 2 * l.sharedTime
@@ -141,6 +144,8 @@ func (l *pipeline) time(r *request, reply *wire.SyncReply) {
 	}
 	if hasBlobs && !r.shared {
 		l.replyTimes = [...]time.Duration{r.took, l.replyTimes[0], l.replyTimes[1]}
+	} else if r.form == asHeaders && len(reply.Headers) > 0 {
+		l.headerTimes = [...]time.Duration{r.took, l.headerTimes[0], l.headerTimes[1]}
 	}
 }
 
