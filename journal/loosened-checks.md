@@ -80,3 +80,7 @@ A model that had not written them read the changes to existing tests from `e22d4
 8. Version 1 gets far fewer seeds, and one test of `chain` is no longer raced.
 
 Another reader found that the test of 12745 plants its lock file itself, so that nothing covered the node's writing of it. A test of real processes now does. What is left of 7260 at version 4 has no marked test.
+
+## The seeds of operators' actions
+
+A model that had not written them found two changes to `TestSeedsOfOperatorsActions` looser. Its operator leaves a mount point empty for 2 s around a swap, so [bug 13260](bugs/a-quick-swap-of-a-cold-disk-went-unnoticed.md) is left to a test on a real file system. And it gave up any refused folder of a node that had lost a file. It now does so only if that node has moved a folder too.

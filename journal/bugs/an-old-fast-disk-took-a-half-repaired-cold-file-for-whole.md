@@ -13,4 +13,6 @@
 
 **Cost.** One empty file and one more stamp for each cold file that a run makes or lengthens in place. Moves have none.
 
+**Wrong guess.** A first version took a lost serial number for an old one, and set a whole sound folder aside (`TestALostSerialNumberSetsNoColdFileAside`).
+
 **Weighed.** To read the whole folder after any missed stamp would keep a node `filling` for a day, and its folder closed to moves.

@@ -160,7 +160,7 @@ func (c *custodian) mountLate(n *node, old *vfs.MemFS) {
 	empty()
 	back := c.between(time.Second, 20*time.Second)
 	if old != nil && exists(old, at) {
-		c.copies[n.id].mayBeRefused, back = true, back+4*time.Second
+		c.copies[n.id].hadOldCopy, back = true, back+4*time.Second
 		c.after(2*time.Second, func() { mount(func() { clone(old, at, n.disk, at) }) })
 		c.after(back-2*time.Second, empty)
 	}
@@ -177,6 +177,7 @@ func (c *custodian) moveColdFolder(n *node) {
 	c.settleDisks(n)
 	c.stop(n, c.downtime())
 	paths := shuffled(c.dice, coldPaths)
+	c.copies[n.id].hasMoved = true
 	names, _ := n.disk.List(paths[0]) // A new machine has none until it starts.
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		move(n.disk, path.Join(paths[0], name), path.Join(paths[1], name))
@@ -310,7 +311,7 @@ func filesOfBlobs(n *node) (all []string) {
 func (c *custodian) loseFile(n *node) {
 	c.stop(n, c.downtime())
 	files := shuffled(c.dice, filesOfBlobs(n))
-	c.copies[n.id].mayBeRefused = true // A folder that has just been moved must have every file.
+	c.copies[n.id].hasLostFiles = true
 	for _, name := range files[:min(len(files), oneOf(c.dice, 1, 3, 100))] {
 		data := readFile(n.disk, name)
 		if remove(n.disk, name); c.chance(0.5) {

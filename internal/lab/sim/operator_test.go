@@ -84,13 +84,16 @@ type holding struct {
 	// flipped are the blocks in which a bit has ever been, and unread those that the node has yet to be shown.
 	flipped, unread []uint64
 	// A cold disk has gone from under this process, whose chore has had so many turns.
-	unprobed     *process
-	turns        int
-	snapshot     *vfs.MemFS // of its disks, from an earlier day
-	mayBeRefused bool       // A cold folder of its may be an old or a partial copy.
-	rows         int        // replies with some rows of a large block that it has been sent
-	bases        int        // since it got its store
+	unprobed                           *process
+	turns                              int
+	snapshot                           *vfs.MemFS // of its disks, from an earlier day
+	hadOldCopy, hasMoved, hasLostFiles bool
+	rows                               int // replies with some rows of a large block that it has been sent
+	bases                              int // since it got its store
 }
+
+// mayBeRefused reports whether a cold folder may be an old copy, or may have come to another path without all its files.
+func (h *holding) mayBeRefused() bool { return h.hadOldCopy || h.hasMoved && h.hasLostFiles }
 
 func newCustodian(w *world, d dice) *custodian {
 	c := &custodian{world: w, dice: d, last: w.nodes[0]}
@@ -267,7 +270,7 @@ func (c *custodian) showDamage() bool {
 func (c *custodian) giveUpFolders() bool {
 	for _, n := range slices.DeleteFunc(c.running(), c.hasDiskAway) {
 		for _, f := range must(store.ColdFolders(n.disk, storeDir)) {
-			if !f.Lost && (!hasFolder(n.disk, f.ID) || c.copies[n.id].mayBeRefused && store.ProbeCold(n.disk, storeDir, f) != nil) {
+			if !f.Lost && (!hasFolder(n.disk, f.ID) || c.copies[n.id].mayBeRefused() && store.ProbeCold(n.disk, storeDir, f) != nil) {
 				check(store.DeclareLost(n.disk, storeDir, f.ID, true))
 				n.process.store.HeedColdLosses()
 			}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -163,5 +164,21 @@ func TestARepairThatAKilledProcessHasLeftInThePageCacheIsSyncedBeforeItCounts(t 
 		if _, err := c.open(t, fs.CrashClone(vfs.CrashCloneCfg{}), tiered(archive)).Blobs(height); err != nil {
 			t.Errorf("after a power cut, the block in %s gives: %v", dir, err)
 		}
+	}
+}
+
+func TestALostSerialNumberSetsNoColdFileAside(t *testing.T) {
+	c, fs := newHistory(35), coldDisk(t)
+	s := c.open(t, fs, tiered(archive))
+	c.jump(t, s, 600)
+	c.commitTo(t, s, 610)
+	ok(t, errors.Join(tend(s), s.Put(c.span(1, 599)...), s.Close()))
+	for name := range files(t, fs, testDir+"/blobs/cold", "") {
+		if strings.HasPrefix(path.Base(name), "serial-") {
+			ok(t, fs.Remove(name))
+		}
+	}
+	if s = c.runAt(t, fs, 610, hdds...); len(surveyed(t, s)) > 0 {
+		t.Errorf("%d blocks count as damaged", len(surveyed(t, s)))
 	}
 }

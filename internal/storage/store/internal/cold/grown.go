@@ -46,11 +46,12 @@ func (d *disk) heedGrowth(a *area, name string) error {
 	if !isSegment || err != nil {
 		return nil
 	}
+	own := d.all.standing(a).serial // Zero says only that its file is lost. A store of an earlier day has one for any folder with blobs.
 	switch h, _ := d.all.homeOf(n); {
 	case h.area != a:
 		delete(d.grown, d.pathOf(a, n))
 		_ = d.do(func(fs vfs.FS) error { return fs.Remove(fs.PathJoin(d.dir(a), name)) }) // The disk may be read-only.
-	case serial > d.all.standing(a).serial && !h.missing && !h.unmade:
+	case serial > own && own > 0 && !h.missing && !h.unmade:
 		if err := d.setAside(a, n); err != nil {
 			return err
 		}
