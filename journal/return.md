@@ -71,7 +71,7 @@ and only the returning region has followers in number. `-return-timeline` prints
 ### The bottlenecks, in the order found
 
 1. **Every validator fetched everything over the ocean,** 26 copies in all, two replies at a time on connections that had yet to speed up. With 1% loss that took 50 s, and 70 copies.
-   Now the validators take the heights in turn and swap, which needs blocks to be [announced and served before they can be committed](../docs/sync.md#a-region-that-returns).
+   Now the validators take the heights in turn and swap, which needs blocks to be [announced and served before they can be committed](../internal/protocol/catchup/catchup.go).
 2. **Leaves sent nothing.** Followers now have [neighbours](followers.md#neighbours), and swap with them in the same way.
 3. **Everybody asked for the same few blocks.** Our first version kept the old pipeline: the lowest twelve heights, from whoever had them. All then queued at the same few peers while the other uplinks
    were idle, timed out, and asked again. It was slower than before: 14.0 and 17.8 s, against 11.3 and 15.3 s, with 97 blocks missed. It was not committed. Now each peer is asked for one block, the lowest that it has.
