@@ -169,7 +169,9 @@ func TestAGapJustAfterAnOrderHidesNoKeptBlock(t *testing.T) {
 	checkpoint := withACheckpoint(t)
 	run(t, func(w *world) {
 		p := w.start(checkpoint)
-		time.Sleep(40 * time.Second)
+		time.Sleep(38*time.Second + time.Second/2)
+		w.Halt(time.Hour) // The archive then ends exactly at the kept block.
+		time.Sleep(3 * time.Second)
 		w.learnOfOrder(p, 43)
 		time.Sleep(40 * time.Second)
 		w.fail(withholding(44, 79), 0, 1, 2)
