@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -17,9 +18,9 @@ import (
 	"github.com/barge-chain/barge/chain"
 )
 
-// checkpoint is the file of [Config.Checkpoint].
+// checkpoint is the file of [Config.Checkpoint], or else the default files of the client's nodes, which all get the same contents.
 type checkpoint struct {
-	path    string
+	paths   []string
 	genesis *chain.Genesis
 	told    chain.Era // by [Config.Era]
 
@@ -31,34 +32,43 @@ type checkpoint struct {
 	writing  *writing  // nil unless the file is being written
 }
 
-// DefaultCheckpoint returns the checkpoint of a client that names none: a file in the folder "barge" of [os.UserCacheDir], which it creates.
-// It returns "" if that folder cannot be used, or all nodes are on this machine and so remember for the client.
-// It also does for a chain whose ID is "test" or begins with "devnet-", since tests make many histories from one genesis.
-func DefaultCheckpoint(g *chain.Genesis, nodes []string) string {
+// DefaultCheckpoints returns the files of a client that names no checkpoint: one for each node, in the folder "barge" of [os.UserCacheDir], which it creates.
+// They go by the node's address, since a rehearsal on a copy of the chain has the same genesis, and other orders and charters.
+//
+// A node on this machine has none, since it remembers for the client. Nor has any if that folder cannot be used,
+// or if the chain's ID is "test" or begins with "devnet-", since tests make many histories at one address.
+func DefaultCheckpoints(g *chain.Genesis, nodes []string) (paths []string) {
 	if g.ChainID == "test" || strings.HasPrefix(g.ChainID, "devnet-") || !slices.ContainsFunc(nodes, isElsewhere) {
-		return ""
+		return nil
 	}
 	cache, err := os.UserCacheDir()
 	folder := filepath.Join(cache, "barge")
 	if err != nil || os.MkdirAll(folder, 0o700) != nil {
-		return ""
+		return nil
 	}
-	path := filepath.Join(folder, fmt.Sprintf("%.16s.checkpoint", g.Hash().String()))
-	if _, err := os.Stat(path); err != nil && !errors.Is(err, fs.ErrNotExist) { // The folder is another user's, as under sudo.
-		return ""
+	for _, node := range nodes {
+		address, err := Node{URL: node}.Address()
+		if err != nil || !isElsewhere(node) {
+			continue
+		}
+		path := filepath.Join(folder, fmt.Sprintf("%.16s.%.16s.checkpoint", g.Hash().String(), chain.Sum([]byte(address)).String()))
+		if _, err := os.Stat(path); err != nil && !errors.Is(err, fs.ErrNotExist) { // The folder is another user's, as under sudo.
+			return nil
+		} else if !slices.Contains(paths, path) {
+			paths = append(paths, path)
+		}
 	}
-	return path
+	return paths
 }
 
-// checkpointFile returns "" for none.
-func (cfg Config) checkpointFile() string {
+func (cfg Config) checkpointFiles() []string {
 	switch cfg.Checkpoint {
 	case "":
-		return DefaultCheckpoint(cfg.Genesis, slices.Concat(cfg.Nodes, cfg.Archives))
+		return DefaultCheckpoints(cfg.Genesis, slices.Concat(cfg.Nodes, cfg.Archives))
 	case os.DevNull:
-		return ""
+		return nil
 	}
-	return cfg.Checkpoint
+	return []string{cfg.Checkpoint}
 }
 
 // writing is the goroutine that writes the file, for as long as there is news.
@@ -80,22 +90,33 @@ func knowledgeOf(g *chain.Genesis) knowledge {
 	return knowledge{g.NewestCharter(), g.CharterBegun(), g.LastExpiry().Proof(), len(g.Orders()), kept}
 }
 
-// open has the genesis learn what the file holds, if there is one.
-func (c *checkpoint) open(path string, g *chain.Genesis, told chain.Era) error {
-	if c.path, c.genesis, c.told = path, g, told; path == "" {
-		return nil
+// open has the genesis learn what the files hold, if there are any.
+func (c *checkpoint) open(paths []string, g *chain.Genesis, told chain.Era) error {
+	c.paths, c.genesis, c.told = paths, g, told
+	for _, path := range paths {
+		if err := c.recall(path); errors.Is(err, chain.ErrNewerVersion) {
+			return fmt.Errorf("the checkpoint %s is a later release's: %w", path, err)
+		} else if err != nil {
+			return fmt.Errorf("cannot use the checkpoint %s; get a copy from somebody you trust, or remove it: %w", path, err)
+		}
 	}
-	if err := c.recall(); errors.Is(err, chain.ErrNewerVersion) {
-		return fmt.Errorf("the checkpoint %s is a later release's: %w", path, err)
-	} else if err != nil {
-		return fmt.Errorf("cannot use the checkpoint %s; get a copy from somebody you trust, or remove it: %w", path, err)
+	if len(paths) == 1 || len(paths) > 1 && areAlike(paths) { // Otherwise a node's file is behind the others, and is written at the first chance.
+		c.saved = knowledgeOf(g)
 	}
-	c.saved = knowledgeOf(g)
 	return nil
 }
 
-func (c *checkpoint) recall() error {
-	data, err := os.ReadFile(c.path)
+// areAlike reports whether files have the same contents. A missing one counts as empty.
+func areAlike(paths []string) bool {
+	first, _ := os.ReadFile(paths[0])
+	return !slices.ContainsFunc(paths[1:], func(path string) bool {
+		data, _ := os.ReadFile(path)
+		return !bytes.Equal(data, first)
+	})
+}
+
+func (c *checkpoint) recall(path string) error {
+	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -146,7 +167,7 @@ func (c *checkpoint) keep() {
 
 // beginWriting returns nil if there is nothing to write.
 func (c *checkpoint) beginWriting() *writing {
-	if c.path == "" {
+	if len(c.paths) == 0 {
 		return nil
 	}
 	c.mu.Lock()
@@ -164,7 +185,7 @@ func (c *checkpoint) writeUntilCurrent(isRetry bool) {
 	for hasNews := true; hasNews; isRetry = false {
 		tried, err := c.write()
 		if err != nil && !isRetry {
-			slog.Warn("cannot keep the newest charter, so retired validators could mislead the next run", "checkpoint", c.path, "error", err)
+			slog.Warn("cannot keep the newest charter, so retired validators could mislead the next run", "checkpoint", strings.Join(c.paths, ","), "error", err)
 		}
 		c.mu.Lock()
 		if c.saved, c.failedAt = tried, (time.Time{}); err != nil {
@@ -179,14 +200,22 @@ func (c *checkpoint) writeUntilCurrent(isRetry bool) {
 }
 
 // write leaves a later release's file alone.
-func (c *checkpoint) write() (tried knowledge, _ error) {
-	err := c.recall() // Another process may know more. A damaged file is replaced.
-	if tried = knowledgeOf(c.genesis); errors.Is(err, chain.ErrNewerVersion) {
-		return tried, nil
-	} else if errors.As(err, new(*fs.PathError)) { // A file that cannot be read is not known to be damaged.
-		return tried, err
+func (c *checkpoint) write() (tried knowledge, failure error) {
+	var replaceable []string
+	for _, path := range c.paths {
+		err := c.recall(path)                   // Another process may know more. A damaged file is replaced.
+		if errors.As(err, new(*fs.PathError)) { // A file that cannot be read is not known to be damaged.
+			failure = cmp.Or(failure, err)
+		} else if !errors.Is(err, chain.ErrNewerVersion) {
+			replaceable = append(replaceable, path)
+		}
 	}
-	return tried, replaceFile(c.path, c.contents())
+	tried = knowledgeOf(c.genesis)
+	contents := c.contents()
+	for _, path := range replaceable {
+		failure = cmp.Or(failure, replaceFile(path, contents))
+	}
+	return tried, failure
 }
 
 // replaceFile leaves the old contents or the new ones after a crash, and beside other writers.

@@ -18,7 +18,7 @@ func TestADiskThatHangsHoldsUpNoCallForLong(t *testing.T) {
 	t.Parallel()
 	n, path := chaintest.New(4), filepath.Join(t.TempDir(), "checkpoint")
 	var c checkpoint
-	if err := c.open(path, n.Genesis, 0); err != nil {
+	if err := c.open([]string{path}, n.Genesis, 0); err != nil {
 		t.Fatal(err)
 	} else if err := syscall.Mkfifo(path, 0o600); err != nil {
 		t.Fatal(err)
@@ -40,7 +40,7 @@ func TestADiskThatHangsHoldsUpNoCallForLong(t *testing.T) {
 	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
 		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
 			next := chaintest.New(4).Genesis
-			if err := new(checkpoint).open(path, next, 0); err != nil {
+			if err := new(checkpoint).open([]string{path}, next, 0); err != nil {
 				t.Fatal(err)
 			} else if order, _ := next.Obeyed(); order.Era != 100 {
 				t.Fatalf("once the disk is back, the file has era %d", order.Era)

@@ -46,7 +46,7 @@ import (
 type Config struct {
 	Genesis *chain.Genesis
 	// Checkpoint is a file in which the client keeps the charters that it learns, so that no later run believes validators that have retired.
-	// Several processes may share it. If it is empty, [DefaultCheckpoint] is used. With [os.DevNull], each run begins with what Genesis knows.
+	// Several processes may share it. If it is empty, [DefaultCheckpoints] are used. With [os.DevNull], each run begins with what Genesis knows.
 	Checkpoint string
 	Nodes      []string // URLs, nearest first. One that is repeated counts once.
 	// Archives are URLs of further nodes, or of some in Nodes, that keep blobs past the window.
@@ -102,7 +102,7 @@ func New(cfg Config) (*Client, error) {
 		return nil, errors.New("a client needs a genesis and at least one node")
 	}
 	c := &Client{genesis: cfg.Genesis, key: cfg.Key, allowStale: cfg.AllowStale, awaitsArchive: cfg.AwaitsArchive, hedgeAfter: 2*cfg.Genesis.BlockInterval.Duration + time.Second}
-	if err := errors.Join(c.addNodes(cfg), c.checkpoint.open(cfg.checkpointFile(), cfg.Genesis, cfg.Era)); err != nil {
+	if err := errors.Join(c.addNodes(cfg), c.checkpoint.open(cfg.checkpointFiles(), cfg.Genesis, cfg.Era)); err != nil {
 		return nil, err
 	}
 	c.watch.sightings, c.watch.saved = make([]sighting, len(c.nodes)), make([][]saving, len(c.nodes))

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"net"
 	"os"
 	"testing"
 	"testing/synctest"
@@ -45,6 +46,49 @@ func TestRetiredKeysMisleadNoLaterRunOfAClientThatNamesNoCheckpoint(t *testing.T
 	}
 }
 
+// See bug 13420.
+func TestARehearsalOnACopyLeavesTheRealChainReadable(t *testing.T) {
+	useEmptyCache(t)
+	synctest.Test(t, func(t *testing.T) {
+		isReal := func(p *chain.Params) { p.ChainID = "tidewater" }
+		real, copied := apitest.New(isReal), apitest.New(isReal)
+		defer awaitRenewals()
+		defer real.Close()
+		defer copied.Close()
+		genesis, node, rehearsing := real.Genesis.Copy(), real.Add(), copied.AddAt(net.IPv4(10, 9, 9, 2))
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		copied.Amend(chaintest.ReplaceAll("heir"))
+		for _, n := range []*apitest.Node{rehearsing, node} {
+			c := must(client.New(client.Config{Genesis: genesis.Copy(), Nodes: []string{n.URL}, HTTP: n.HTTP}))
+			if _, err := c.Post(ctx, "a", []byte(n.URL)); err != nil {
+				t.Fatalf("at %s: %v", n.URL, err)
+			}
+		}
+	})
+}
+
+func TestANodeThatIsAddedInheritsTheDefaultCheckpoint(t *testing.T) {
+	useEmptyCache(t)
+	synctest.Test(t, func(t *testing.T) {
+		n := apitest.New(func(p *chain.Params) { p.ChainID = "tidewater" })
+		defer awaitRenewals()
+		defer n.Close()
+		genesis, old, added := n.Genesis.Copy(), n.Add().URL, n.Add().URL
+		runAt := func(nodes ...string) *client.Client {
+			return must(client.New(client.Config{Genesis: genesis.Copy(), Nodes: nodes, HTTP: n.HTTP}))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		n.Amend(chaintest.ReplaceAll("heir"))
+		must(runAt(old).Post(ctx, "a", []byte("one")))
+		must(runAt(added, old).Post(ctx, "a", []byte("two")))
+		if number := runAt(added).Genesis().NewestCharter().Number; number != 1 {
+			t.Errorf("with that node alone, it begins at charter %d", number)
+		}
+	})
+}
+
 func TestTestChainsAndLocalNodesLeaveNoCheckpoint(t *testing.T) {
 	useEmptyCache(t)
 	for _, c := range []struct {
@@ -55,7 +99,7 @@ func TestTestChainsAndLocalNodesLeaveNoCheckpoint(t *testing.T) {
 		{"test", "https://a.example", false}, {"devnet-abcdef", "https://a.example", false},
 	} {
 		g := chaintest.New(1, func(p *chain.Params) { p.ChainID = c.id }).Genesis
-		if path := client.DefaultCheckpoint(g, []string{c.node}); (path != "") != c.isKept {
+		if path := client.DefaultCheckpoints(g, []string{c.node}); (path != nil) != c.isKept {
 			t.Errorf("%s at %s has the checkpoint %q", c.id, c.node, path)
 		}
 	}

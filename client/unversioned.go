@@ -95,11 +95,11 @@ const ancestorsSuffix = ".ancestors"
 
 // ancestors returns nothing if the file is missing or damaged, since the nodes can prove it all again.
 func (c *checkpoint) ancestors() (saved []chain.Ancestor) {
-	if c.path == "" {
+	if len(c.paths) == 0 {
 		return nil
 	}
 	const entrySize = 8 + len(chain.Hash{})
-	data, _ := os.ReadFile(c.path + ancestorsSuffix)
+	data, _ := os.ReadFile(c.paths[0] + ancestorsSuffix)
 	body := data[:len(data)/entrySize*entrySize]
 	if sum := chain.Sum(body); !bytes.Equal(sum[:], data[len(body):]) {
 		return nil
@@ -112,7 +112,7 @@ func (c *checkpoint) ancestors() (saved []chain.Ancestor) {
 
 // keepAncestors replaces those in the file, unless they lead as far.
 func (c *checkpoint) keepAncestors(proved []chain.Ancestor) {
-	if c.path == "" || len(proved) == 0 || slices.Contains(c.ancestors(), proved[len(proved)-1]) {
+	if len(c.paths) == 0 || len(proved) == 0 || slices.Contains(c.ancestors(), proved[len(proved)-1]) {
 		return
 	}
 	var body []byte
@@ -120,5 +120,5 @@ func (c *checkpoint) keepAncestors(proved []chain.Ancestor) {
 		body = append(binary.BigEndian.AppendUint64(body, a.Height), a.Hash[:]...)
 	}
 	sum := chain.Sum(body)
-	_ = replaceFile(c.path+ancestorsSuffix, append(body, sum[:]...)) // A failure only costs the next run time.
+	_ = replaceFile(c.paths[0]+ancestorsSuffix, append(body, sum[:]...)) // A failure only costs the next run time.
 }

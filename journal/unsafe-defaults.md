@@ -21,7 +21,7 @@ Three things had to stay true: a devnet and plain `curl` need no key, a launch t
 | 7 | A validator from a backup older than an order can revive the abandoned branch | **Changed** by [10904](bugs/restored-validators-went-on-with-no-witness.md): after `barge restore` its note holds it back, and no era begins before a quorum of each undone charter has the order. Snapshots are [2001](bugs/restored-validators-did-not-wait-for-newcomers.md) |
 | 8 | Without `--genesis`, a node chooses the chain for a command | **Changed** by [13400](bugs/a-node-could-choose-the-chain-at-every-command.md): only at its first use |
 | 9 | A client's only node can deny that a blob exists | Stays. The default node is the user's own, and no header proves absence by commitment. No default can name two more nodes |
-| 10 | A Go client keeps no checkpoint, so retired keys can mislead each run | **Changed** by [13401](bugs/a-client-without-a-checkpoint-forgot-its-charters.md). A first run is [5037](bugs/retired-keys-mislead-a-client-that-has-only-the-genesis.md) |
+| 10 | A Go client keeps no checkpoint, so retired keys can mislead each run | **Changed** by [13401](bugs/a-client-without-a-checkpoint-forgot-its-charters.md). A first run at new nodes is [5037](bugs/retired-keys-mislead-a-client-that-has-only-the-genesis.md) |
 | 11 | Clients need the number of an unsigned order | Stays. Without it they stop and say so, and only a stale read, which is off, can be wrong. Anybody could make such an order up |
 | 12 | `barge get` decides by the last copy whether a commitment is a blob or a payload | Stays. If anybody saves a manifest as a plain blob, it asks, and prints nothing wrong ([3103](bugs/barge-get-misreads-a-blob-that-looks-like-a-manifest.md)). A payload's commitment must work without a flag, as in the README |
 | 13 | In a plain namespace, streams yield a payload's pieces as blobs | Stays. They are blobs of that namespace, and anybody can write a manifest that names another's blob. [Both ways to hide pieces](record-routes.md) would let a stranger hide true blobs |

@@ -11,7 +11,7 @@ import (
 )
 
 // holdToChain is for a genesis that was taken from the nodes. It fails if any of them gave another in an earlier run, and notes it for those that have given it now.
-// So a node can choose the chain only at its first use. Nothing is noted where a client keeps no [client.DefaultCheckpoint].
+// So a node can choose the chain only at its first use. Nothing is noted where a client keeps no [client.DefaultCheckpoints].
 func holdToChain(g *chain.Genesis, nodes, givers []string) error {
 	cache, err := os.UserCacheDir()
 	if err != nil {
@@ -29,7 +29,7 @@ func holdToChain(g *chain.Genesis, nodes, givers []string) error {
 	}
 	for _, node := range givers {
 		_, path := noteOf(node)
-		if _, err := os.Stat(path); err != nil && client.DefaultCheckpoint(g, []string{node}) != "" {
+		if _, err := os.Stat(path); err != nil && client.DefaultCheckpoints(g, []string{node}) != nil {
 			_ = writeOutput(path, []byte(g.Hash().String()+"\n")) // On a full or read-only disk, the next use is a first one too.
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -46,10 +48,14 @@ func (f *clientFlags) checkOrder(ctx context.Context, c *client.Client, abandon 
 		}
 		order = s.Order
 	}
+	files := []string{f.checkpoint(g)}
+	if f.genesis == "" {
+		files = client.DefaultCheckpoints(g, slices.Concat(f.nodes, f.archives))
+	}
 	switch link := newest.Link(); {
 	case uint64(order.Era) > f.era && c.MayLackOrder():
 		abandon(fmt.Errorf("%w: if the operator confirms its number, add --settled-through %d", errUnsignedOrder, order.Era))
-	case uint64(order.Era) == f.era && f.checkpoint(g) != "" && newest.Number > 0 && link.Certificate.Era < order.Era && link.Header.Height > order.Height:
-		abandon(fmt.Errorf("%w, and that undoes charter %d: delete %s", errUnsignedOrder, newest.Number, f.checkpoint(g)))
+	case uint64(order.Era) == f.era && len(files) > 0 && newest.Number > 0 && link.Certificate.Era < order.Era && link.Header.Height > order.Height:
+		abandon(fmt.Errorf("%w, and that undoes charter %d: delete %s", errUnsignedOrder, newest.Number, strings.Join(files, " ")))
 	}
 }
