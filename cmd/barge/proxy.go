@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -87,8 +88,10 @@ func (f *proxyFlags) serve(cmd *cobra.Command) error {
 		return exitError{exitUsage, err}
 	}
 	for _, ns := range slices.Compact(slices.Sorted(slices.Values(cfg.Namespaces))) {
-		release, err := claimArchive(f.archive, ns, cfg.Client.Checkpoint)
-		if err != nil {
+		release, err := claimArchive(cmd.Context(), f.archive, ns, cfg.Client.Checkpoint)
+		if errors.Is(err, context.Canceled) { // It was told to stop while it waited.
+			return nil
+		} else if err != nil {
 			return exitError{exitUsage, err}
 		}
 		defer release()

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"context"
 	"os"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -18,7 +20,7 @@ func TestOnlyOneProxyKeepsANamespaceInAnArchive(t *testing.T) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		claim := func(archive string, ns chain.Namespace, wantFree bool) func() {
-			release, err := claimArchive(archive, ns, "checkpoint")
+			release, err := claimArchive(t.Context(), archive, ns, "checkpoint")
 			if (err == nil) != wantFree {
 				t.Fatalf("%s in %s: %v", ns, archive, err)
 			}
@@ -32,5 +34,32 @@ func TestOnlyOneProxyKeepsANamespaceInAnArchive(t *testing.T) {
 		claim("s3://blobs/x", "a", false)
 		release()
 		claim("archive", "a", true)()
+	})
+}
+
+// See bug 13421.
+func TestAProxyWaitsForOneThatIsStopping(t *testing.T) {
+	t.Chdir(t.TempDir())
+	synctest.Test(t, func(t *testing.T) {
+		running, stop := context.WithCancel(t.Context())
+		defer stop()
+		release, err := claimArchive(running, "s3://blobs", "a", "checkpoint")
+		if err != nil {
+			t.Fatal(err)
+		}
+		const exitsAfter = 10 * time.Second
+		time.AfterFunc(time.Second, stop)
+		time.AfterFunc(exitsAfter, release)
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		next, err := claimArchive(ctx, "s3://blobs", "a", "checkpoint")
+		if waited := time.Since(began); err != nil || waited < exitsAfter || waited > exitsAfter+time.Second {
+			t.Fatalf("after %v: %v", waited, err)
+		}
+		defer next()
+		if _, err := claimArchive(ctx, "s3://blobs", "a", "checkpoint"); err == nil || ctx.Err() != nil {
+			t.Errorf("a third is not refused at once: %v", err)
+		}
 	})
 }
