@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -40,7 +39,7 @@ func (f *placeFlags) append(ctx context.Context, cmd *cobra.Command, out *client
 	if f.takeOver {
 		if at, err = step(ctx, out, func(ctx context.Context) (client.Position, error) { return c.OpenEpoch(ctx, ns) }); err != nil {
 			return err
-		} else if err := refuseRepeat(ctx, out, c, ns, at, files); err != nil {
+		} else if err := refuseRepeat(ctx, cmd, out, c, ns, at, files); err != nil {
 			return err
 		}
 		advice := fmt.Sprintf("give --epoch %d --number %d in place of --take-over", at.Epoch, at.Next)
@@ -70,33 +69,6 @@ func (f *placeFlags) append(ctx context.Context, cmd *cobra.Command, out *client
 		}
 	}
 	return nil
-}
-
-// refuseRepeat fails if the log ends with the first files, as an earlier --take-over of them would have left it.
-// Only the user knows whether they are to be saved again. The new epoch has fenced that earlier post, so its part of the log is final.
-func refuseRepeat(ctx context.Context, out *clientFlags, c *client.Client, ns chain.Namespace, at client.Position, files [][]byte) error {
-	var failure error
-	read := func(number uint64) (r client.Record) { // It is zero for a record that the chain does not have.
-		if number > 0 && failure == nil {
-			r, failure = step(ctx, out, func(ctx context.Context) (client.Record, error) { return c.GetRecord(ctx, ns, number) })
-		}
-		if errors.Is(failure, client.ErrExpired) || errors.As(failure, new(*client.ExpiredElsewhere)) {
-			failure = nil
-		}
-		return r
-	}
-	last := read(at.Next - 1)
-	for saved := min(uint64(len(files)), at.Next-1); saved > 0; saved-- {
-		if !bytes.Equal(files[saved-1], last.Data) {
-			continue
-		}
-		number := at.Next - saved
-		if first := read(number); bytes.Equal(files[0], first.Data) && read(number-1).Epoch != first.Epoch && failure == nil {
-			return usageErrorf("an earlier take-over has saved the first %d of these files, from record %d on, so nothing was posted. "+
-				"To finish that post, give --epoch %d --number %[2]d in place of --take-over. To save the files again, give --epoch %[3]d --number %d", saved, number, at.Epoch, at.Next)
-		}
-	}
-	return failure
 }
 
 // postUntilNew posts files one at a time, through the first whose number was not saved, and returns the rest.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -78,6 +79,68 @@ func TestARepeatedTakeOverSavesNoFileTwice(t *testing.T) {
 		}
 		if _, _, err := typeLine("%s --take-over", post); !strings.Contains(fmt.Sprint(err), "again, give --epoch 4 --number 33") {
 			t.Errorf("once all are saved: %v", err)
+		}
+	})
+}
+
+// See bug 13423.
+func TestATakeOverComparesEveryFile(t *testing.T) {
+	withFiles(t, 4, func(t *testing.T, _ *apitest.Network, post string) {
+		for _, between := range []string{"block-1", "block-2"} {
+			if out, _, err := typeLine("post log block-0 %s block-3 %s --take-over", between, post[strings.Index(post, "--node"):]); err != nil || strings.Count(out, "\n") != 3 {
+				t.Errorf("with %s it prints %q: %v", between, out, err)
+			}
+		}
+	})
+}
+
+// withholding fails the requests that it picks.
+type withholding struct {
+	http.RoundTripper
+	picks func(*http.Request) bool
+}
+
+func (w withholding) RoundTrip(r *http.Request) (*http.Response, error) {
+	if w.picks(r) {
+		return nil, errors.New("no answer")
+	}
+	return w.RoundTripper.RoundTrip(r)
+}
+
+func readsRecord(r *http.Request) bool {
+	return r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/log/records/")
+}
+
+// See bug 13422.
+func TestATakeOverGoesOnAfterARecordThatCannotBeRead(t *testing.T) {
+	withFiles(t, 2, func(t *testing.T, n *apitest.Network, post string) {
+		node := post[strings.Index(post, "--node"):]
+		if _, _, err := typeLine("post log block-0 %s --take-over", node); err != nil {
+			t.Fatal(err)
+		}
+		http.DefaultClient.Transport = withholding{n.HTTP.Transport, readsRecord}
+		began := time.Now()
+		out, said, err := typeLine("post log block-1 %s --take-over", node)
+		if err != nil || !strings.Contains(out, "record 2 ") || !strings.Contains(said, "Record 1 cannot be read") || time.Since(began) > 20*time.Second {
+			t.Errorf("after %v it prints %q and %q: %v", time.Since(began), out, said, err)
+		}
+	})
+}
+
+func TestAnOutageAfterTheOpeningHidesNoRepeat(t *testing.T) {
+	withFiles(t, 1, func(t *testing.T, n *apitest.Network, post string) {
+		if _, _, err := typeLine("%s --take-over", post); err != nil {
+			t.Fatal(err)
+		}
+		var until atomic.Int64
+		http.DefaultClient.Transport = withholding{n.HTTP.Transport, func(r *http.Request) bool {
+			if readsRecord(r) {
+				until.CompareAndSwap(0, time.Now().Add(30*time.Second).Unix())
+			}
+			return time.Now().Unix() < until.Load()
+		}}
+		if out, _, err := typeLine("%s --take-over", post); out != "" || exitCodeOf(err) != exitUsage {
+			t.Errorf("the repeat prints %q: %v", out, err)
 		}
 	})
 }
