@@ -122,7 +122,9 @@ func onRegistryByCharter(cmd *cobra.Command, parse func(args []string, keys *key
 			// An edit that does not apply still takes the next number. A change that has timed out could otherwise take it, and make the refusal false.
 			var refusal error
 			var warning string
+			var replaced chain.Registry
 			r, err := c.ChangeRegistry(ctx, operator, func(r chain.Registry) (chain.Registry, error) {
+				replaced = r
 				if err := flags.checkBare(ctx, c, &r, keys.bare); err != nil {
 					return r, err
 				}
@@ -133,7 +135,7 @@ func onRegistryByCharter(cmd *cobra.Command, parse func(args []string, keys *key
 				return edited, flags.checkUse(ctx, cmd, c, &r, &edited)
 			})
 			if err == nil {
-				keepRegistry(cmd, *keyFile, c.Genesis(), r)
+				keepRegistries(cmd, *keyFile, c.Genesis(), r, &replaced)
 			}
 			if err = cmp.Or(err, refusal); err != nil {
 				return err

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -92,13 +91,17 @@ func (f *clientFlags) sinceLastBlob(ctx context.Context, c *client.Client, nodes
 	return max(0, tip.Header().Elapsed-last.Header().Elapsed), nil
 }
 
-// keepRegistry saves a registry that has come into force beside the operator's key, for 'barge namespace restore'. Signing again would give other bytes.
-func keepRegistry(cmd *cobra.Command, keyFile string, g *chain.Genesis, r *chain.Registry) {
-	path := fmt.Sprintf("%s.%.16s.registry", keyFile, g.Hash().String())
-	if kept, err := readSavedRegistry(path); err == nil && cmp.Or(cmp.Compare(kept.Era, r.Era), cmp.Compare(kept.Sequence, r.Sequence)) > 0 {
-		return // Another command has been quicker.
-	}
-	if err := home.WriteJSON(path, client.NewNamespaces(g, r)); err != nil {
-		cmd.PrintErrf("The registry cannot be kept beside the key (%v), so save the output of 'barge namespace list --json'.\n", err)
+// keepRegistries saves registries that have been in force beside the operator's key, for 'barge namespace restore'. Signing again would give other bytes.
+// Each has its own file, since an order can bring an earlier one back into force.
+func keepRegistries(cmd *cobra.Command, keyFile string, g *chain.Genesis, registries ...*chain.Registry) {
+	for _, r := range registries {
+		if g.VerifyPastRegistry(r) != nil { // It is the genesis's, or a copy without its EndsPause.
+			continue
+		}
+		path := fmt.Sprintf("%s.%.16s.%d-%.8s.registry", keyFile, g.Hash().String(), r.Sequence, r.Hash().String())
+		if err := home.WriteJSON(path, client.NewNamespaces(g, r)); err != nil {
+			cmd.PrintErrf("The registry cannot be kept beside the key (%v), so save the output of 'barge namespace list --json'.\n", err)
+			return
+		}
 	}
 }
