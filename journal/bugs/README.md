@@ -1166,6 +1166,11 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13412](a-liar-ends-more-rounds-after-a-start.md) | A liar ends more rounds after a start | open |
 | [13413](a-copy-that-cannot-see-its-original-takes-its-cold-folder.md) | A copy that cannot see its original takes its cold folder | open |
 | [13414](a-silent-relay-passes-for-a-local-program.md) | A relay that adds no header passes for a local program | open |
+| [13420](a-rehearsal-locked-a-user-out-of-the-real-chain.md) | A rehearsal locked a user out of the real chain | fixed |
+| [13421](a-restarted-proxy-was-refused-by-its-predecessor.md) | A restarted proxy was refused by its predecessor | fixed |
+| [13422](a-take-over-failed-after-a-record-that-it-could-not-read.md) | A take-over failed after a record that it could not read | fixed |
+| [13423](a-take-over-called-other-files-saved.md) | A take-over called other files saved | fixed |
+| [13424](a-rollback-left-the-wrong-registry-beside-the-key.md) | A rollback left the wrong registry beside the operator's key | fixed |
 | [13357](a-removed-newcomer-stalled-a-reboot.md) | A removed validator that was once a follower stalled a reboot | fixed |
 | [13358](a-recovery-that-had-worked-exited-with-1.md) | A recovery that had worked exited with 1 | fixed |
 | [13359](resume-overlooked-a-lagging-followers-receipts.md) | Resume overlooked a lagging follower's receipts | fixed |

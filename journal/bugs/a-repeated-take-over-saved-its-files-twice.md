@@ -13,6 +13,6 @@
 
 **Rejected.** To skip those files in silence would drop a record that is meant to equal the last. A note on the user's disk would be lost with a container.
 
-**Limit.** If another appender has saved records in between, or the last record has expired, the files count as new.
+**Limit.** If another appender has saved records in between, or a record has expired or [cannot be read](a-take-over-failed-after-a-record-that-it-could-not-read.md), the files count as new.
 
-**Cost.** A take-over reads one record, and two more if a file equals it. Two deliberate take-overs with the same first file need `--epoch` and `--number` for the second.
+**Cost.** A take-over reads one record, and more while they equal its files. Two deliberate take-overs with the same first file need `--epoch` and `--number` for the second.

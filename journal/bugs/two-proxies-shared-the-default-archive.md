@@ -9,10 +9,10 @@
 
 **Cause.** Only the manual said that each proxy needs its own.
 
-**Fix.** A proxy locks a file beside its checkpoint, for each namespace and archive. A second one exits with 2, after waiting 2 s for a killed one to end. Proxies for different namespaces may still share a folder.
+**Fix.** A proxy locks a file beside its checkpoint, for each namespace and archive. A second one exits with 2, unless the first [is stopping](a-restarted-proxy-was-refused-by-its-predecessor.md). Proxies for different namespaces may still share a folder.
 
 **Rejected.** A lock in the archive would keep its disk from being unmounted, which a running proxy is to survive, and a bucket has no locks.
 
 **Limit.** Proxies with different checkpoints, as on two machines, do not see each other. They share an archive only if told to.
 
-**Cost.** An empty file for each namespace.
+**Cost.** Two empty files for each namespace.
