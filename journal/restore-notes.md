@@ -99,7 +99,8 @@ No fresh seed forked the chain or lost a block that it had to keep. These failed
 | 1,000 from 13350000 | 2 | [A status with no way on](bugs/a-status-named-no-way-on-from-a-lost-block.md). In the other, the test took a repair for done while two validators still sat out. It now waits until all vote |
 | 2,000 from 13351000 | 1 | [A needless ban](bugs/a-shard-of-a-given-up-branch-got-its-sender-banned.md) |
 | 1,000 from 13353000 | 2 | [A halt](bugs/overlooked-validators-stayed-mute-below-a-pending-charter.md). In the other, a simulated node lacked the links that a real order's file has. It now gets them |
+| 1,200 from 13354000, after all those fixes | 0 | |
 
 ## The finders' scripts
 
-The 19 scripts of bugs 10301, 10302, 10305 to 10309, 10311 to 10314, 10607, 10704, 10708, 10709 and 10901 to 10904 run the real programs. Those of 10902 to 10904 are adapted, since a step that they took is now refused. Each passed three times, and its control once, both before the order began to carry locked blocks and after `barge recover` got `--force`.
+The 19 scripts of bugs 10301, 10302, 10305 to 10309, 10311 to 10314, 10607, 10704, 10708, 10709 and 10901 to 10904 run the real programs. Those of 10902 to 10904 are adapted, since a step that they took is now refused. Each passed three times, and its control once, both before the order began to carry locked blocks and after `barge recover` got `--force`. After the fixes of bugs 13357 to 13365 each passed once more.
