@@ -62,6 +62,13 @@ There are 144 corners: nine shapes, two paces, four sizes, and with or without a
 | `narrow-large,steady,4v,1f,dead` | 20 s | 576 of 640 | 0 | 2.6 | 24 | 1.2, 1.2 | 161 |
 | `narrow-tiny,steady,4v,1f,dead` | 20 s | 2286 of 2550 | 0 | 2.3 | 23 | 1.0, 0.5 | 0 |
 | `widest-tiny,eager,4v,1f,whole` | 20 s | 32293 of 10000 | 0 | 2.0 | 1 | 0.3, 0.6 | 4 |
+| `default,eager,120v,1f,dead` | 20 s | 59 of 60 | 0 | 1.3 | 59 | 0.6, 0.5 | 5 |
+| `default,steady,120v,400f,whole` | 10 s | **Fails: 13211** | | | | | |
+| `default,eager,4v,40f,whole` | 20 s | 62 of 60 | 0 | 0.8 | 39 | 1.1, 0.8 | 12 |
+| `wide-tiny,eager,4v,1f,whole` | 20 s | 2555 of 2560 | 0 | 0.7 | 13 | 0.3, 0.5 | 0 |
+| `wide-tiny,steady,4v,1f,dead` | 20 s | 2304 of 2560 | 0 | 2.5 | 25 | 1.2, 1.2 | 0 |
+
+A run ends at its first failure, so the two that fail say nothing more. `wide-tiny,steady,120v,1f,whole` did not end in seven minutes. `widest-tiny` was flooded with only three times what it turned out to carry, and its figure in the test has been raised since. The 1,236 MiB are within the limit of four blocks.
 
 ## Older leads
 

@@ -33,7 +33,7 @@ var shapes = []shape{
 	{name: "narrow-tiny", maxBlobs: 255, blockBytes: 128 << 10, blobSize: 100, mbit: 100},
 	{name: "wide-tiny", maxBlobs: 256, blockBytes: 768 << 10, blobSize: 100, mbit: 100},
 	{name: "wide-full", maxBlobs: 1024, blockBytes: 768 << 10, blobSize: chain.MaxBlobSize, mbit: 100},
-	{name: "widest-tiny", maxBlobs: chain.MaxBlobsPerBlock, blockBytes: 128 << 10, blobSize: 8, mbit: 100, carried: 1000},
+	{name: "widest-tiny", maxBlobs: chain.MaxBlobsPerBlock, blockBytes: 128 << 10, blobSize: 8, mbit: 100, carried: 3000},
 	{name: "narrow-large", maxBlobs: 64, blockBytes: 64 * chain.MaxBlobSize, blobSize: chain.MaxBlobSize, mbit: 1000},
 	{name: "beyond-links", maxBlobs: 255, blockBytes: 255 * chain.MaxBlobSize, blobSize: chain.MaxBlobSize, mbit: 100, carried: 30},
 	{name: "largest", maxBlobs: 4096, blockBytes: chain.MaxBytesPerBlock, blobSize: chain.MaxBlobSize, mbit: 1000, carried: 200},
