@@ -1220,3 +1220,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13365](a-carried-block-of-a-late-round-halted-its-era.md) | A carried block of a late round halted its era | fixed |
 | [13311](a-list-that-hung-kept-a-gap-open.md) | A list that hung kept a gap open | fixed |
 | [13264](headers-were-asked-for-again-and-again-on-a-slow-link.md) | Headers were asked for again and again on a slow link | fixed |
+| [13212](a-burst-within-a-share-waits-for-credit.md) | A burst within a share waits for credit | open |

@@ -8,6 +8,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
@@ -118,5 +119,25 @@ func TestEachNamespaceMayOverdrawForPostsWithinItsShare(t *testing.T) {
 	}
 	if got := []int{sends("flood", false), sends("first", true), sends("second", true), sends("first", true), sends("flood", false)}; !slices.Equal(got, []int{2, 7, 7, 0, 0}) {
 		t.Errorf("they send %v posts", got)
+	}
+}
+
+// A share's bucket holds two blocks. Each block here takes all that has come, and the first may come within 2 s.
+func TestAFollowerGetsCreditForAFullBucketOfTinyPostsInFiveBlocks(t *testing.T) {
+	bug := known.Open(t, 13212, "has credit for only")
+	n := chaintest.New(4, func(p *chain.Params) { p.MaxBlobs, p.BlockBytes = 4096, 768<<10 })
+	s, p := &scene{Budgets: New(n.Charter), now: time.Unix(1e9, 0)}, &poster{Posts: NewPosts(n.Charter), key: followerKey(0)}
+	for committed := 0; s.height < 5; committed = len(p.sent) {
+		for range 100 {
+			if !p.post(s, 100, 2*n.MaxBlobs-len(p.sent)) {
+				t.Fatal("it waits")
+			}
+			s.pass(tick)
+		}
+		s.Committed(s.now, p.sent[committed:])
+		s.nextHeight(0)
+	}
+	if len(p.sent) < 2*n.MaxBlobs {
+		bug.Errorf("it has credit for only %d of %d posts", len(p.sent), 2*n.MaxBlobs)
 	}
 }
