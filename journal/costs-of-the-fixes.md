@@ -13,6 +13,7 @@ This page gathers the largest costs that [the bugs' files](bugs/README.md) name.
 | [12744](bugs/an-empty-validator-passed-for-a-witness.md) | A validator that missed the launch counts as restored until it has joined. A power cut of all can then need an order where `barge resume` did | An empty validator passes for a witness |
 | [10901](bugs/an-order-from-old-backups-ran-beside-the-later-validators.md) | An order that undoes a charter waits for that charter's validators, and for good if a third of their keys are destroyed | Two branches run side by side |
 | [13350](bugs/an-order-could-not-keep-a-locked-block.md) | An order that carries a locked block over waits for a validator with its blobs. If that is lost too, it takes a second order | A block with receipts is given up |
+| [13363](bugs/homes-rebuilt-by-hand-began-an-era-again.md) | If a quorum needs homes that were rebuilt by hand, and these first start after the order, it takes a second one | Those homes fork the chain |
 | [10303](bugs/a-rolling-upgrade-got-followers-banned.md), [12200](bugs/an-old-signer-halted-the-chain-at-the-first-record.md), [12300](bugs/an-older-release-opened-a-newer-store.md) | The upgrade stops all nodes once, each signer is upgraded with its node, and there is no way back | Bans of honest followers, a halt, and a misread store |
 
 ## A node is ready later
