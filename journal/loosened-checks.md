@@ -83,4 +83,4 @@ Another reader found that the test of 12745 plants its lock file itself, so that
 
 ## The seeds of operators' actions
 
-A model that had not written them found two changes to `TestSeedsOfOperatorsActions` looser. Its operator leaves a mount point empty for 2 s around a swap, so [bug 13260](bugs/a-quick-swap-of-a-cold-disk-went-unnoticed.md) is left to a test on a real file system. And it gave up any refused folder of a node that had lost a file. It now does so only if that node has moved a folder too.
+A model that had not written them found two changes to `TestSeedsOfOperatorsActions` looser. Its operator leaves a mount point empty for 2 s around a swap, so [bug 13260](bugs/a-quick-swap-of-a-cold-disk-went-unnoticed.md) is left to a test on a real file system. And it gave up any refused folder of a node that had lost a file. It now does so only if that node has moved a folder too, and a copy of the home that cannot see its original counts as such a loss.

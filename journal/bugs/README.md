@@ -1221,3 +1221,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13311](a-list-that-hung-kept-a-gap-open.md) | A list that hung kept a gap open | fixed |
 | [13264](headers-were-asked-for-again-and-again-on-a-slow-link.md) | Headers were asked for again and again on a slow link | fixed |
 | [13212](a-burst-within-a-share-waits-for-credit.md) | A burst within a share waits for credit | open |
+| [13265](an-old-copy-of-a-cold-disk-ended-a-repair.md) | An old copy of a cold disk ended a repair | fixed |
+| [13266](a-missed-cold-file-kept-a-node-filling-for-an-hour.md) | A missed cold file kept a node filling until the hourly listing | fixed |

@@ -197,7 +197,7 @@ func (c *custodian) runCopy(n *node) {
 	if c.chance(0.5) {
 		c.stop(n, c.downtime())
 		move(n.disk, storeDir, copyDir)
-		dir = storeDir
+		dir, c.copies[n.id].hasLostFiles = storeDir, true // It may set some aside.
 		defer move(n.disk, copyDir, storeDir)
 	}
 	clone(from, storeDir, n.disk, dir)

@@ -157,7 +157,10 @@ func TestARepairThatAKilledProcessHasLeftInThePageCacheIsSyncedBeforeItCounts(t 
 		ok(t, err)
 		ok(t, errors.Join(file.Sync(), errorOf(file.WriteAt(sound, 0)), file.Close()))
 
-		s = c.open(t, fs, tiered(archive))
+		if s = c.open(t, fs, tiered(archive)); dir != testDir { // An old copy may read well too, so the folder must be seen first.
+			fails(t, errorOf(s.PutSome(height, nil, nil)), ErrOffline)
+		}
+		ok(t, tend(s))
 		if outcome, err := s.PutSome(height, nil, nil); err != nil || !outcome.Whole {
 			t.Fatal(outcome, err)
 		}
@@ -180,5 +183,24 @@ func TestALostSerialNumberSetsNoColdFileAside(t *testing.T) {
 	}
 	if s = c.runAt(t, fs, 610, hdds...); len(surveyed(t, s)) > 0 {
 		t.Errorf("%d blocks count as damaged", len(surveyed(t, s)))
+	}
+}
+
+func TestAMissedColdFileCountsOnlyUntilItsFolderIsGivenUp(t *testing.T) {
+	c, fs := newHistory(36), coldDisk(t)
+	s := c.cooled(t, fs, archive, 40)
+	height := heightsIn(t, s, hdds[0])[0]
+	folders, err := fs.List(hdds[1])
+	ok(t, errors.Join(err, fs.Rename(hdds[1]+"/"+folders[0], hdds[0]+"/"+folders[0])))
+	_ = tend(s) // The second path is empty now.
+	ok(t, fs.RemoveAll(path.Dir(s.segments.Path(placesOf(t, s, height)[0].Segment))))
+	fails(t, s.CheckBytes(height), ErrOffline)
+	_ = tend(s)
+	recorded, err := ColdFolders(fs, testDir)
+	ok(t, err)
+	gone := recorded[slices.IndexFunc(recorded, func(f ColdFolder) bool { return f.ID != folders[0] && !f.Vacant })]
+	ok(t, DeclareLost(fs, testDir, gone.ID, true))
+	if _ = tend(s); s.HasSilentCold() {
+		t.Errorf("the disks are %+v", s.ColdStatus())
 	}
 }

@@ -323,6 +323,9 @@ func (f *Folders) Sync(n uint64) error {
 	_, err := inEither(f, n,
 		func(path string) (none struct{}, _ error) { return none, sync(f.fs, path) },
 		func(d *disk, path string) (none struct{}, _ error) {
+			if h, _ := f.homeOf(n); h.area == nil || f.standing(h.area).presence != present { // The bytes may be those of an old copy.
+				return none, d.offline(errors.New("its folder has not been seen there"))
+			}
 			return none, d.fail(d.do(func(fs vfs.FS) error { return sync(fs, path) }))
 		})
 	return err

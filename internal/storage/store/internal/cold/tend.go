@@ -62,7 +62,7 @@ func (f *Folders) Tend(path string, k Keeper) (moved bool, err error) {
 		if d.turns++; d.turns%turnsPerListing == 0 {
 			d.doubted.Store(true)
 		}
-		if d.doubted.Swap(false) {
+		if d.doubted.Swap(false) || d.missed.Load() {
 			if failure := d.reconcile(k); failure != nil {
 				d.doubted.Store(true)
 				return cmp.Or(err, failure)
