@@ -44,7 +44,7 @@ After every event, a node that has come to say so is read, and so is what a powe
 | About 750, while it was written | | [13250](bugs/a-node-far-behind-counted-as-full.md), [13251](bugs/a-lost-blob-stops-the-nodes-that-are-below-it.md), [13253](bugs/an-old-fast-disk-took-a-half-repaired-cold-file-for-whole.md), [13254](bugs/a-repair-in-the-page-cache-counted-as-done.md), and mistakes of the test |
 | 1,250 from 10,000 | 6 | Four swaps within a turn ([13260](bugs/a-quick-swap-of-a-cold-disk-went-unnoticed.md)). In two the operator never gave up a folder that the status refused; one of those was traced |
 | 1,250 from 20,000 | 2 | [13263](bugs/a-fill-hid-a-lost-shelf-from-the-survey.md). In the other the operator kept only a node that was `live` three blocks behind, so the last copy must now be at the very tip |
-| 1,250 from 40,000 | 4 | [13265](bugs/an-old-copy-of-a-cold-disk-ended-a-repair.md), and two of [13266](bugs/a-missed-cold-file-kept-a-node-filling-for-an-hour.md). In one, a copy of the home had set files aside before their folder moved, and the operator now gives that up. Those four pass now, and the others have not been played again |
+| 2,000 from 40,000 | 4 | [13265](bugs/an-old-copy-of-a-cold-disk-ended-a-repair.md), and two of [13266](bugs/a-missed-cold-file-kept-a-node-filling-for-an-hour.md). In one, a copy of the home had set files aside before their folder moved, and the operator now gives that up. Those four pass now, and the others have not been played again |
 
 The first version reached few of its scenes, and missed three of these five planted mistakes in 30 seeds. Its faults now wait for a refill, and often for a large block's rows.
 
