@@ -24,7 +24,7 @@ It has no charters, no attested Nitro batches and no lying node other than one t
 
 ## What it found
 
-[13300](bugs/a-restart-hid-a-post-that-the-store-had-missed.md), [13301](bugs/a-copy-of-a-bucket-passed-for-the-original.md), [13302](bugs/a-progress-from-before-an-order-hid-kept-records.md), [13303](bugs/a-gap-after-a-period-hid-it.md), [13311](bugs/a-list-that-hung-kept-a-gap-open.md), and half of [13305](bugs/a-flaky-bucket-made-a-proxy-call-its-blobs-expired.md). The first two had been suspected from reading. In none did the proxy give wrong bytes, and no reader missed or repeated an entry.
+[13300](bugs/a-restart-hid-a-post-that-the-store-had-missed.md), [13301](bugs/a-copy-of-a-bucket-passed-for-the-original.md), [13302](bugs/a-progress-from-before-an-order-hid-kept-records.md), [13303](bugs/a-gap-after-a-period-hid-it.md), [13311](bugs/a-list-that-hung-kept-a-gap-open.md), [13312](bugs/a-record-in-an-unfinished-block-was-not-found-after-a-kill.md), and half of [13305](bugs/a-flaky-bucket-made-a-proxy-call-its-blobs-expired.md). The first two had been suspected from reading. In none did the proxy give wrong bytes, and no reader missed or repeated an entry.
 
 ## Where the test was wrong
 
@@ -63,4 +63,6 @@ So CI's few storms catch only gross defects, and each bug has a test of its own.
 
 ## Results
 
-The scripts of the bugs 10401 to 10414, 10501, 10505, 10510 to 10512, 10601, 10605, 10606, 10702, 10705 to 10707 and 10711 run the real programs. All 27 passed in three runs, after the fixes of 13300 to 13303. 10703 has no script of its own.
+The fresh seeds 20,000 to 21,999 ran once each, while the last fixes were made. **1,998 passed.** Seeds 21,070 and 21,454 found [13312](bugs/a-record-in-an-unfinished-block-was-not-found-after-a-kill.md), and each passed five runs after its fix. Only 300 of the 2,000 ran with that fix, and with a gap excused only after a lying bucket. The first 600 ran before the second fixes of 13305 and 13310.
+
+The scripts of the bugs 10401 to 10414, 10501, 10505, 10510 to 10512, 10601, 10605, 10606, 10702, 10705 to 10707 and 10711 run the real programs. All 27 passed in three runs after the fixes of 13300 to 13303, and in one after that of 13311. So did their controls, in one run. 10703 has no script of its own.

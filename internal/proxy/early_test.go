@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,5 +58,28 @@ func TestARecordThatAPostHasSavedIsServedWithEveryNodeDead(t *testing.T) {
 			wantEvents(w, events, []client.RecordReceipt{r, last}, [][]byte{[]byte("confirmed"), []byte("the last")})
 			p = w.restartAlone(p)
 		}
+	}, apitest.Ordered("a"))
+}
+
+func TestARecordThatAPostHasSavedBesideAnothersIsServedAfterAKill(t *testing.T) {
+	run(t, func(w *world) {
+		ctx, p, node := w.t.Context(), w.start(), w.links[0].node.Load()
+		epoch := must(p.asNode().OpenEpoch(ctx, "a")).Epoch
+		time.Sleep(time.Second / 2)
+		w.Halt(3 * time.Second) // The archive then ends just below the records' block.
+		time.Sleep(2 * time.Second)
+		w.fail(func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
+			if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/blobs/") {
+				return dead(r, honest)
+			}
+			return honest()
+		}, 0, 1, 2)
+		other := begin(func() client.RecordReceipt { return must(node.PostRecord(ctx, "a", epoch, 2, []byte("another's"))) })
+		r := must(p.asNode().PostRecord(ctx, "a", epoch, 1, []byte("confirmed")))
+		p = w.restartAlone(p)
+		if gaps := p.report().Gaps; other().Height != r.Height || len(gaps) != 1 || gaps[0].From != r.Height {
+			w.t.Fatalf("the records are at the heights %d and %d, and the gaps are %v", r.Height, other().Height, gaps)
+		}
+		p.want(200, "confirmed", p.stale().do("GET", "/v1/namespaces/a/records/1", nil))
 	}, apitest.Ordered("a"))
 }

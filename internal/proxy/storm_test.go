@@ -61,6 +61,7 @@ type storm struct {
 
 	isCopied     bool // The proxy has not been whole since the move to a copy,
 	isRolledBack bool // or since a rollback.
+	hasLied      bool // The bucket has denied objects, which makes false gaps.
 	mayHaveLost  bool // The bucket has failed for longer than the window.
 
 	alive     atomic.Pointer[life]
@@ -231,6 +232,7 @@ func (s *storm) round() {
 	defer s.troubleNode()()
 	m, share := mood(s.random.IntN(int(moods))), []float64{0.1, 0.4, 1}[s.random.IntN(3)]
 	s.note("mood", m, share)
+	s.hasLied = s.hasLied || m == lying
 	s.bucket.set(m, share)
 	events := []func(){s.stall, s.loseNodes, s.withholdBlobs, s.restart, s.restart, s.rollBack, s.moveToCopy}
 	for range 1 + s.random.IntN(3) {

@@ -234,7 +234,7 @@ func (s *storm) audit(kills bool) (served int) {
 		return (!s.isCopied || r.Unchecked == 0) && (!s.isRolledBack || r.Unchecked == 0 && r.Behind == 0) && (len(r.Gaps) == 0 || len(s.allBranches()) == 1)
 	}
 	posts = slices.DeleteFunc(posts, func(p *post) bool {
-		if p.savedIn == l.store && !s.isCopied && len(s.allBranches()) == 1 && !after[p.namespace].hasGapIn(p.first, p.last.Height) {
+		if p.savedIn == l.store && !s.isCopied && len(s.allBranches()) == 1 && !(s.hasLied && after[p.namespace].hasGapIn(p.first, p.last.Height)) {
 			return false
 		}
 		return !slices.ContainsFunc([]report{before[p.namespace], after[p.namespace]}, func(r report) bool {

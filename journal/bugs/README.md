@@ -1223,3 +1223,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13212](a-burst-within-a-share-waits-for-credit.md) | A burst within a share waits for credit | open |
 | [13265](an-old-copy-of-a-cold-disk-ended-a-repair.md) | An old copy of a cold disk ended a repair | fixed |
 | [13266](a-missed-cold-file-kept-a-node-filling-for-an-hour.md) | A missed cold file kept a node filling until the hourly listing | fixed |
+| [13312](a-record-in-an-unfinished-block-was-not-found-after-a-kill.md) | A record in an unfinished block was not found after a kill | fixed |

@@ -58,14 +58,15 @@ func (a *Archive) Stored() Stored {
 
 // findAhead notes the blocks that an earlier run has saved above the progress. It ends once a block has come, since those are then a gap, which is checked.
 func (a *Archive) findAhead(ctx context.Context) error {
-	through, after := a.standing().Through, ""
+	began := a.standing()
+	through, after := began.Held.top(), "" // A post's block just above the progress is a gap if it has other blobs too.
 	if from := segmentOf(through + 1).From; from > 0 {
 		after = a.segmentKey(from - 1)
 	}
 	next := segmentOf(through + 1).From
 	for key, err := range a.keysAfter(ctx, a.root+"/headers", after) {
 		from, isSegment := heightOf(key)
-		if err != nil || a.standing().Through > through {
+		if err != nil || a.standing().Through > began.Through {
 			return err
 		} else if !isSegment || from < next {
 			continue
