@@ -79,8 +79,18 @@ A model that had not written them read the changes to existing tests from `e22d4
 7. The lanes `flood` and `soak` have four cores in place of three.
 8. Version 1 gets far fewer seeds, and one test of `chain` is no longer raced.
 
-Another reader found that the test of 12745 plants its lock file itself, so that nothing covered the node's writing of it. A test of real processes now does. What is left of 7260 at version 4 has no marked test.
+Another reader found that the test of 12745 plants its lock file itself, so that nothing covered the node's writing of it. A test of real processes now does.
 
 ## The seeds of operators' actions
 
 A model that had not written them found two changes to `TestSeedsOfOperatorsActions` looser. Its operator leaves a mount point empty for 2 s around a swap, so [bug 13260](bugs/a-quick-swap-of-a-cold-disk-went-unnoticed.md) is left to a test on a real file system. And it gave up any refused folder of a node that had lost a file. It now does so only if that node has moved a folder too, and a copy of the home that cannot see its original counts as such a loss.
+
+## The proxy's storms
+
+A model that had not written them found five changes looser, each made after a storm had failed. [proxy-storms.md](proxy-storms.md#where-the-test-was-wrong) has the reasons.
+
+1. A proxy gets five minutes to heal, in place of two.
+2. Any gap excuses a Celestia period. Being behind no longer does.
+3. A reader that must catch up gets four tries in place of three, within the same minute.
+4. The Go reader drops a call's first record if the chain has changed since it began.
+5. A later gap excused a post that the report had promised. **Tightened:** it does so only after the bucket has lied.
