@@ -9,6 +9,6 @@
 
 **Cause.** An answer is matched to its request by row and index, and one without the table that was asked for counted as a lie.
 
-**Fix.** From a peer whose requests have ever been given up in this session, such an answer is only dropped.
+**Fix.** From a peer whose requests have ever been given up on this connection, such an answer is only dropped.
 
 **Cost.** A liar that has let a request lapse can send useless slices without a ban, one for each request.

@@ -3,13 +3,15 @@
 - **Bug:** 13363
 - **State:** fixed
 - **Found by:** a model that tested the fixes of orders and recoveries
-- **Tests:** `TestHomesThatAreRebuiltByHandWithAnOrderDoNotBeginItsEraAgain`
+- **Tests:** `TestHomesThatAreRebuiltByHandWithAnOrderDoNotBeginItsEraAgain`, `TestHomesThatAreRebuiltByHandAndGetTheOrderLaterDoNotBeginItsEraAgain`
 
 **How it showed.** An era ran on three validators while the fourth was down. Those three were rebuilt from their keys and `order.json`. All four then began the era again with no command, and replaced its blocks.
 
 **Cause.** The fourth had seen no vote of the era, so no record was found lost. An empty home with an order looked like one for which that order was made.
 
-**Fix.** A validator that makes its signing record under an order writes the note that `barge restore` would, unless it has a note from before that order.
+**Fix.** A validator whose signing record is still unused when it gets an order writes the note that `barge restore` would, unless it has a note from before that order.
+
+**Wrong guess.** The first fix asked whether the record was made at this very start. A model that tested it started the homes once without the order, and forked the chain in six of six runs.
 
 **Cost.** If a quorum needs homes that were rebuilt by hand, and these first start after the order, it takes a second one. One such home beside a live chain needs nothing.
 

@@ -329,6 +329,25 @@ func TestAnOrderKeepsABlockThatIsOnlyLocked(t *testing.T) {
 
 // The fourth validator was down for the order, and its era ran on the others. Those return with their keys and the order alone.
 func TestHomesThatAreRebuiltByHandWithAnOrderDoNotBeginItsEraAgain(t *testing.T) {
+	rebuildAfterAnOrder(t, func(*world) {})
+}
+
+// They first start with their keys alone, which makes their signing records.
+func TestHomesThatAreRebuiltByHandAndGetTheOrderLaterDoNotBeginItsEraAgain(t *testing.T) {
+	rebuildAfterAnOrder(t, func(w *world) {
+		rebuilt, order := w.nodes[:3], w.nodes[0].order
+		for _, n := range rebuilt {
+			n.order = forks.Order{}
+		}
+		w.until("they have started", func() bool { return !slices.ContainsFunc(rebuilt, func(n *node) bool { return !n.up() }) })
+		for _, n := range rebuilt {
+			n.process.kill(time.Second)
+			n.order = order
+		}
+	})
+}
+
+func rebuildAfterAnOrder(t *testing.T, meanwhile func(*world)) {
 	t.Parallel()
 	s := plain(1, 4, 1)
 	s.version = chain.CurrentVersion
@@ -358,6 +377,7 @@ func TestHomesThatAreRebuiltByHandWithAnOrderDoNotBeginItsEraAgain(t *testing.T)
 			n.disk, n.memory, n.found, n.forgot = vfs.NewCrashableMem(), vfs.NewMem(), audit.EmptyDisk, true
 			o.excuse(n)
 		}
+		meanwhile(w)
 		laggard.start(nil)
 		first := o.last.Era
 		if o.repair(1); o.last.Era == first {

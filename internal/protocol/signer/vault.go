@@ -27,6 +27,7 @@ var errReopened = fmt.Errorf("%w: its record has been opened anew", ErrMute)
 // Start is what the machine that has a record knows of its past.
 type Start struct {
 	Created bool // no earlier run has had a record there
+	Unused  bool // none has signed with it, proved it, or taken it into an era
 	Proved  bool // it is the one that the machine last wrote
 	PutBack bool // it is known not to be
 	// Marked is the last position that was signed at each of two heights, unless the machine has been rebooted.
@@ -94,6 +95,7 @@ func (k *Keeper) Open(charter *chain.Charter, member int, order chain.Order) (_ 
 		return nil, start, err
 	}
 	s.replacesLog = s.replacesLog || !isFirst // The last Signer may have left something unwritten.
+	isUnused := s.era == 0 && s.Height() == 0 && s.Floor() == 0 && !log.Proved()
 	if err := s.Enter(order.Era); err != nil {
 		return nil, start, err
 	}
@@ -104,6 +106,7 @@ func (k *Keeper) Open(charter *chain.Charter, member int, order chain.Order) (_ 
 	k.frames, k.signer = nil, s
 	start = k.start()
 	start.Created = isFirst && log.Created()
+	start.Unused = start.Created || isUnused
 	return s, start, nil
 }
 
