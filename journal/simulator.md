@@ -231,3 +231,7 @@ At `21c53385` we ran 10,000 seeds and 400 longer storms, in batches of 500 seeds
 With the last fix we ran as many from 13000000. Two failed, and we traced neither. Seed 13007420 was 0.1% over the bound on work, mostly with stripes. In the longer storm of 13004697 a post still waited 92 s after the storm.
 
 Those four untraced runs pass with version 4's code. A seed takes another path once the code changes, so that proves no fix. Their symptoms are those of bugs 1065 and 1163, which stay open.
+
+## Fresh seeds from 5200000
+
+`ecb97b9e` played 10,000 seeds and 400 longer storms, with the bound on work tightened, and with honest peers held to their budgets. **One seed failed,** by [13454](bugs/a-lying-contact-keeps-an-archive-filling.md), and three longer storms: two by [13453](bugs/a-longer-storms-backlog-outlasts-the-calm.md), and one by [a mistake of the witness](bugs/the-witness-saw-pruned-blocks-committed-late.md). None lost data, forked or answered wrongly. The seeds with records, joins or cold folders were not among them.

@@ -1224,3 +1224,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13265](an-old-copy-of-a-cold-disk-ended-a-repair.md) | An old copy of a cold disk ended a repair | fixed |
 | [13266](a-missed-cold-file-kept-a-node-filling-for-an-hour.md) | A missed cold file kept a node filling until the hourly listing | fixed |
 | [13312](a-record-in-an-unfinished-block-was-not-found-after-a-kill.md) | A record in an unfinished block was not found after a kill | fixed |
+| [13452](the-witness-saw-pruned-blocks-committed-late.md) | The simulator's witness saw pruned blocks committed late | fixed |
+| [13453](a-longer-storms-backlog-outlasts-the-calm.md) | A longer storm's backlog outlasts the calm | open |
+| [13454](a-lying-contact-keeps-an-archive-filling.md) | A lying contact keeps an archive filling | open |
