@@ -94,3 +94,10 @@ A model that had not written them found five changes looser, each made after a s
 3. A reader that must catch up gets four tries in place of three, within the same minute.
 4. The Go reader drops a call's first record if the chain has changed since it began.
 5. A later gap excused a post that the report had promised. **Tightened:** it does so only after the bucket has lied.
+
+## The simulator's witness and disk
+
+Models that had not written them found these two slightly looser.
+
+- [13450](bugs/a-seed-did-not-replay-when-the-index-began-a-log.md): no planned crash can fall on the fsync that closes a log of the index. That fsync makes no batch durable.
+- [13452](bugs/the-witness-saw-pruned-blocks-committed-late.md): the order of blocks that one write commits and prunes is not checked. A height that a worker has jumped over would be excused once if the same process later committed it. The check of each node's stated range remains.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -123,6 +124,19 @@ func TestATakeOverGoesOnAfterARecordThatCannotBeRead(t *testing.T) {
 		out, said, err := typeLine("post log block-1 %s --take-over", node)
 		if err != nil || !strings.Contains(out, "record 2 ") || !strings.Contains(said, "Record 1 cannot be read") || time.Since(began) > 20*time.Second {
 			t.Errorf("after %v it prints %q and %q: %v", time.Since(began), out, said, err)
+		}
+	})
+}
+
+func TestARepeatedTakeOverWhoseRecordsDoNotArriveSavesNoFileTwice(t *testing.T) {
+	bug := known.Open(t, 13455, "saves the file again")
+	withFiles(t, 1, func(t *testing.T, n *apitest.Network, post string) {
+		if _, _, err := typeLine("%s --take-over", post); err != nil {
+			t.Fatal(err)
+		}
+		http.DefaultClient.Transport = withholding{n.HTTP.Transport, readsRecord}
+		if out, _, _ := typeLine("%s --take-over", post); out != "" {
+			bug.Errorf("the repeat saves the file again: %s", out)
 		}
 	})
 }

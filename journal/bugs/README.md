@@ -1227,3 +1227,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13452](the-witness-saw-pruned-blocks-committed-late.md) | The simulator's witness saw pruned blocks committed late | fixed |
 | [13453](a-longer-storms-backlog-outlasts-the-calm.md) | A longer storm's backlog outlasts the calm | open |
 | [13454](a-lying-contact-keeps-an-archive-filling.md) | A lying contact keeps an archive filling | open |
+| [13455](a-take-over-on-a-slow-link-is-saved-twice.md) | A repeated take-over on a slow link is saved twice | open |

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -384,5 +386,38 @@ func rebuildAfterAnOrder(t *testing.T, meanwhile func(*world)) {
 			w.fail("they have gone on without another order")
 		}
 		w.witness.audit = audit.New(w.chain.Genesis)
+	})
+}
+
+// Nobody who remembers their votes is there, so nothing dates the loss.
+func TestRecordsThatWereLostBeforeAnOrderNeedNoSecondOne(t *testing.T) {
+	t.Parallel()
+	s := plain(1, 4, 0)
+	s.version = chain.CurrentVersion
+	stage(t, s, func(w *world) {
+		o, bereft := newOperator(w, newDice(1, 53)), w.nodes[:3]
+		o.grow(3)
+		w.nodes[3].process.kill(time.Hour)
+		for _, n := range bereft {
+			n.process.kill(time.Second)
+			o.excuse(n)
+		}
+		o.watch(100 * time.Millisecond)
+		for _, n := range bereft {
+			check(errors.Join(n.disk.RemoveAll(path.Dir(logPath)), n.disk.RemoveAll(path.Dir(copyPath))))
+			n.memory, n.found, n.forgot = vfs.NewMem(), audit.DamagedDisk, true
+		}
+		o.watch(5 * time.Second)
+		o.giveUpAbove(o.height())
+		for _, n := range bereft {
+			n.process.kill(time.Second)
+			n.order = o.last
+		}
+		o.watch(2 * time.Second)
+		for _, n := range bereft {
+			if note := must(restoreNoteOn(n.disk).Read(0)); !n.up() || note.HoldsIn(o.last.Era) && !note.Found {
+				w.fail("%s has the note %+v under order %d", n, note, o.last.Era)
+			}
+		}
 	})
 }

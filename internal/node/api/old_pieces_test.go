@@ -132,6 +132,7 @@ func TestBeforeVersion4ANodeHoldsThePiecesOfEveryCelestiaHeightInItsWindow(t *te
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node := n.Add()
 		height, blobs := submitBesideOldPieces(t, node, window)
+		node.HTTP.CloseIdleConnections() // The node would close them just as the next request is sent.
 		time.Sleep(window)
 		bug.Check(errOf(celestia[[]celestiaBlob](node, "blob.GetAll", height, [][]byte{blobs[0].Namespace})))
 	}, func(p *chain.Params) { p.Retention.Duration, p.FirstVersion = window, chain.Version3 })
@@ -145,6 +146,7 @@ func TestWithAShortRetentionANodeHoldsThePiecesOfEveryCelestiaHeightInItsWindow(
 		node := n.Add()
 		height, blobs := submitBesideOldPieces(t, node, 2*age)
 		wantBlobs(t, node, height, []byte{1}, blobs...)
+		node.HTTP.CloseIdleConnections() // The node would close them just as the next request is sent.
 		time.Sleep(window)
 		bug.Check(errOf(celestia[[]celestiaBlob](node, "blob.GetAll", height, [][]byte{blobs[0].Namespace})))
 	}, func(p *chain.Params) { p.Retention.Duration = window })

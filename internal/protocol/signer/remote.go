@@ -68,7 +68,7 @@ func (r *Remote) Open(charter *chain.Charter, member int, order chain.Order) (*S
 		return muted(charter, member, fmt.Errorf("the record of its signer: %w", err)), Start{}, nil
 	}
 	if s.era > order.Era {
-		return muted(charter, member, fmt.Errorf("its signer has run under order %d: if no peer passes that on, put order.json or the [fork] settings back", s.era)), Start{}, nil
+		return muted(charter, member, fmt.Errorf("its signer has run under order %d: if no peer passes that on, put order.json or the [fork] settings back", s.era)), Start{UnusedUntil: reply.Start.UnusedUntil}, nil
 	}
 	r.signer = s
 	return s, reply.Start, nil

@@ -351,3 +351,12 @@ func TestARecordThatHasOnlyEnteredItsEraUnderALaterCharterSignsUnderAnEarlierOne
 		}
 	}
 }
+
+func TestANodeThatLacksItsSignersOrderLearnsThatTheRecordWasUnused(t *testing.T) {
+	b := newBooth(t)
+	remote, _ := b.node(nil)
+	b.ask(&Request{Order: new(b.SignOrder(b.OperatorKey, chain.Order{Era: 3, Hash: b.Hash()}))})
+	if s, start, _ := remote.Open(b.Charter, 0, chain.Order{}); s.Mute() == nil || start.UnusedUntil != 3 {
+		t.Errorf("it is mute for %v, and told of era %d", s.Mute(), start.UnusedUntil)
+	}
+}

@@ -27,7 +27,6 @@ var errReopened = fmt.Errorf("%w: its record has been opened anew", ErrMute)
 // Start is what the machine that has a record knows of its past.
 type Start struct {
 	Created bool // no earlier run has had a record there
-	Unused  bool // none has signed with it, proved it, or taken it into an era
 	Proved  bool // it is the one that the machine last wrote
 	PutBack bool // it is known not to be
 	// Marked is the last position that was signed at each of two heights, unless the machine has been rebooted.
@@ -38,6 +37,8 @@ type Start struct {
 	Committed chain.Position
 	// LaterEra takes the place of those if the validator has run there under a later order than it has now.
 	LaterEra chain.Era
+	// UnusedUntil is the era that this start has taken the record into, if no run had signed with it, proved it or given it an order.
+	UnusedUntil chain.Era
 	// RestoredSince is the date of the note of a restore in a signer's own home, or zero.
 	RestoredSince chain.Era
 }
@@ -106,7 +107,9 @@ func (k *Keeper) Open(charter *chain.Charter, member int, order chain.Order) (_ 
 	k.frames, k.signer = nil, s
 	start = k.start()
 	start.Created = isFirst && log.Created()
-	start.Unused = start.Created || isUnused
+	if start.Created || isUnused {
+		start.UnusedUntil = order.Era
+	}
 	return s, start, nil
 }
 
