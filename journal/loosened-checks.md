@@ -101,3 +101,7 @@ Models that had not written them found these two slightly looser.
 
 - [13450](bugs/a-seed-did-not-replay-when-the-index-began-a-log.md): no planned crash can fall on the fsync that closes a log of the index. That fsync makes no batch durable.
 - [13452](bugs/the-witness-saw-pruned-blocks-committed-late.md): the order of blocks that one write commits and prunes is not checked. A height that a worker has jumped over would be excused once if the same process later committed it. The check of each node's stated range remains.
+
+## The check after a proxy's restart
+
+`TestAStartGoesOnWithTheCheckOfTheLastRun` looked once, 15 s after the restart, whether the expired heights were checked. Since those are read back in turn, that instant fell on a new turn in 6 of 108 runs. It now asks that they all be checked at one of the 15 seconds, and passed 108 of 108. No second reader has checked that change.

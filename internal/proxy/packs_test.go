@@ -268,8 +268,12 @@ func TestAStartGoesOnWithTheCheckOfTheLastRun(t *testing.T) {
 		}
 		store := &meter{Store: w.store}
 		p = w.start(store.use, checkpoint)
-		time.Sleep(15 * time.Second)
-		if !p.archives["a"].Holds(archive.Range{From: confirmed{frame: frames[0]}.height() + 1, To: uint64(len(w.Blocks())) - 70}) {
+		isChecked := false // Expired heights are read back in turn, so some may be in doubt again at any one moment.
+		for range 15 {
+			time.Sleep(time.Second)
+			isChecked = isChecked || p.archives["a"].Holds(archive.Range{From: confirmed{frame: frames[0]}.height() + 1, To: uint64(len(w.Blocks())) - 70})
+		}
+		if !isChecked {
 			t.Errorf("the heights below the window are not checked: %+v", p.report())
 		}
 		if p.report().Unchecked > 0 { // The window's own check, which comes every 20 s, may have just begun.
