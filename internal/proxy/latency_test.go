@@ -88,7 +88,7 @@ func TestASlowStoreGivesExpiredFramesWhilePostsGoOn(t *testing.T) {
 		before := store.lists.Load()
 		p.wantFrames(3*store.delay, frames[0])
 		p.wantFrames(store.delay, frames[1:6]...)
-		// The check of expired heights may load it once too. A second load for a reader would not fit into that one delay.
+		// The check of expired heights may load it once too. A load that a later read waited for would not fit into that one delay.
 		if loads := store.lists.Load() - before; loads > 2 {
 			t.Errorf("the segment was loaded %d times", loads)
 		}

@@ -268,10 +268,13 @@ func TestAStartGoesOnWithTheCheckOfTheLastRun(t *testing.T) {
 		}
 		store := &meter{Store: w.store}
 		p = w.start(store.use, checkpoint)
+		holdsExpired := func() bool {
+			return p.archives["a"].Holds(archive.Range{From: confirmed{frame: frames[0]}.height() + 1, To: uint64(len(w.Blocks())) - 70})
+		}
 		isChecked := false // Expired heights are read back in turn, so some may be in doubt again at any one moment.
 		for range 15 {
 			time.Sleep(time.Second)
-			isChecked = isChecked || p.archives["a"].Holds(archive.Range{From: confirmed{frame: frames[0]}.height() + 1, To: uint64(len(w.Blocks())) - 70})
+			isChecked = isChecked || holdsExpired()
 		}
 		if !isChecked {
 			t.Errorf("the heights below the window are not checked: %+v", p.report())
@@ -279,7 +282,7 @@ func TestAStartGoesOnWithTheCheckOfTheLastRun(t *testing.T) {
 		if p.report().Unchecked > 0 { // The window's own check, which comes every 20 s, may have just begun.
 			time.Sleep(2 * time.Second)
 		}
-		if r := p.report(); r.Unchecked > 0 || r.Damaged != 1 {
+		if r := p.report(); r.Unchecked > 0 || r.Damaged != 1 || len(r.Gaps) != 1 || r.Gaps[0].Len() != 1 {
 			t.Errorf("the archive reports %+v", r)
 		}
 		for i, f := range frames[1:] {
